@@ -6,6 +6,8 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use std::{io, ptr, thread};
 
@@ -54,8 +56,9 @@ const MIN_CHECK_INTERVAL_MS: u64 = 10;
 #[allow(clippy::disallowed_methods)]
 pub fn start_purge_thread(memory_limit: u64) -> io::Result<()> {
     let purge_periodically = move || {
-        while let Some(statistics) = memory_stats::memory_stats() {
-            let free_bytes = (memory_limit / 10 * 9).saturating_sub(statistics.physical_mem as u64);
+        let statm_file = File::open("/proc/self/statm").ok();
+        while let Some(resident_bytes) = read_resident_bytes(statm_file.as_ref()) {
+            let free_bytes = (memory_limit / 10 * 9).saturating_sub(resident_bytes);
             if free_bytes == 0 {
                 mimalloc::collect(true);
             }
@@ -64,6 +67,18 @@ pub fn start_purge_thread(memory_limit: u64) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("purge".to_owned()).spawn(purge_periodically).map(drop)
+}
+
+/// `memory_stats` opens `statm_file` again for each call, which takes most of its CPU time.
+fn read_resident_bytes(statm_file: Option<&File>) -> Option<u64> {
+    let Some(file) = statm_file else {
+        return Some(memory_stats::memory_stats()?.physical_mem as u64);
+    };
+    let mut buffer = [0; 128];
+    let length = file.read_at(&mut buffer, 0).ok()?;
+    let page_count: u64 =
+        str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
 }
 
 /// Size classes are those of mimalloc, so rounding wastes nothing: multiples of 16 bytes up to 128,
@@ -252,6 +267,17 @@ mod tests {
             bytes.extend((bytes.len()..new_size).map(|index| index as u8));
             assert!(bytes == create_bytes(new_size), "from {old_size} to {new_size} bytes");
         }
+    }
+
+    #[test]
+    fn open_statm_file_reports_the_present_resident_size() {
+        let statm_file = File::open("/proc/self/statm").ok();
+        let initial_bytes = read_resident_bytes(statm_file.as_ref()).unwrap();
+        let _buffer = std::hint::black_box(vec![1u8; 256 << 20]);
+        let [actual, expected] =
+            [statm_file.as_ref(), None].map(|file| read_resident_bytes(file).unwrap());
+        assert!(actual > initial_bytes + (128 << 20), "{actual} after {initial_bytes}");
+        assert!(actual.abs_diff(expected) < 64 << 20, "{actual}, expected {expected}");
     }
 
     #[test]
