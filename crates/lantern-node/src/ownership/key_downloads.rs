@@ -18,10 +18,14 @@ impl Ownership {
         let max_bytes =
             budget.get_max_key_bytes(self.context.tenant_context.get_metrics().memtable_bytes);
         let view = self.context.cluster.get_view();
+        let estimates =
+            Vec::from_iter(tenants.iter().map(|open| (open.tenant.estimate_key_download(), open)));
+        // If one successor could download it all, only the applied bytes need to be assigned.
+        let is_within_bound =
+            estimates.iter().map(|(estimate, _)| estimate.max_bytes).sum::<u64>() <= max_bytes;
         let mut estimates_by_successor = BTreeMap::<_, Vec<_>>::new();
-        for open in tenants {
-            let estimate = open.tenant.estimate_key_download();
-            if estimate.max_bytes > 0 {
+        for (estimate, open) in estimates {
+            if estimate.applied_bytes > 0 || (estimate.max_bytes > 0 && !is_within_bound) {
                 let successor = view.choose_successor(self.context.get_local(), &open.name);
                 let estimates = estimates_by_successor.entry(successor.map(|peer| peer.id));
                 estimates.or_default().push((estimate, open));
