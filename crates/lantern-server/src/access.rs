@@ -7,6 +7,8 @@ use lantern_api::{ApiError, DATABASE_HEADER, ErrorCode, check_loopback_host, che
 
 use crate::{ServerState, token::Claims};
 
+pub(crate) const DATABASE_HEADER_NAME: HeaderName = HeaderName::from_static(DATABASE_HEADER);
+
 static UNRESTRICTED_CLAIMS: LazyLock<Arc<Claims>> =
     LazyLock::new(|| Arc::new(Claims::create_unrestricted()));
 
@@ -44,7 +46,7 @@ pub fn encode_database_id(database_id: &str) -> HeaderValue {
 
 /// The address of a node that has left can pass to a node of another database.
 fn check_database_id(state: &ServerState, request: &Parts) -> Result<(), ApiError> {
-    if request.headers.get(DATABASE_HEADER).is_some_and(|id| id != state.database_id) {
+    if request.headers.get(DATABASE_HEADER_NAME).is_some_and(|id| id != state.database_id) {
         let message = "this node does not serve the database in the header Lantern-Database";
         return Err(ApiError::new(ErrorCode::Unavailable, message));
     }

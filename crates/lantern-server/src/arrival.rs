@@ -21,15 +21,13 @@ use std::{
     time::Duration,
 };
 
-use axum::{
-    body::{Body, HttpBody},
-    http::request::Parts,
-};
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::stream;
+use http_body_util::BodyDataStream;
 use hyper::{
     Request,
-    body::{Frame, SizeHint},
+    body::{Frame, Incoming, SizeHint},
 };
 use lantern_runtime::Timestamp;
 use parking_lot::Mutex;
@@ -51,7 +49,7 @@ const MIN_STALL_DURATION: Duration = Duration::from_secs(10);
 /// limited to [`MIN_STALL_DURATION`], and as much again for each of these in its size.
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
-/// An extension of each request. It advances while the request's body is read.
+/// The earliest arrival of the latest chunk of a message stream.
 #[derive(Clone)]
 pub(crate) struct ArrivalTime(Arc<Mutex<Timestamp>>);
 
@@ -61,40 +59,34 @@ impl ArrivalTime {
     }
 }
 
-/// Returns the time from which the deadline of `request` counts. Call it after reading the body.
-pub(crate) fn get_arrival_time(request: &Parts) -> Timestamp {
-    let arrival_time = request.extensions.get::<ArrivalTime>();
-    arrival_time.expect("the listener adds it to every request").get_value()
-}
-
-/// Adds an [`ArrivalTime`] to a `request` whose head reached the socket of `backlog` after `earliest_time`.
+/// Adds the arrival time to the body of a `request` whose head reached the socket of `backlog` after `earliest_time`.
 pub(crate) fn track_request<B>(
     request: Request<B>,
     earliest_time: Timestamp,
     backlog: &Arc<SocketBacklog>,
-) -> Request<Body>
-where
-    B: HttpBody<Data = Bytes, Error: Into<axum::BoxError>> + Send + Unpin + 'static,
-{
-    let arrival_time = ArrivalTime(Arc::new(earliest_time.into()));
-    let (mut head, body) = request.into_parts();
-    head.extensions.insert(arrival_time.clone());
-    if head.uri.path() == crate::peer::PEER_PATH {
+) -> Request<TrackedBody<B>> {
+    if request.uri().path() == crate::peer::PEER_PATH {
         backlog.record_peer_request();
-        head.extensions.insert(backlog.clone());
     }
-    let body = TrackedBody { body, arrival_time, backlog: backlog.clone(), wait_start: None };
-    Request::from_parts(head, Body::new(body))
+    let backlog = backlog.clone();
+    request.map(|body| TrackedBody { body, arrival_time: earliest_time, backlog, wait_start: None })
 }
 
 /// Postpones `arrival_time` by the time that the node waits for a client whose upload makes progress.
 /// The time in which the node does not read the socket, and the stalls of the client, still count.
-struct TrackedBody<B> {
+pub(crate) struct TrackedBody<B = Incoming> {
     body: B,
-    arrival_time: ArrivalTime,
+    arrival_time: Timestamp,
     backlog: Arc<SocketBacklog>,
     /// [`SocketBacklog::get_progress_duration`] when the wait for the next frame began.
     wait_start: Option<Duration>,
+}
+
+impl<B> TrackedBody<B> {
+    /// Returns the time from which the request's deadline counts. Call it after reading the body.
+    pub(crate) fn get_arrival_time(&self) -> Timestamp {
+        self.arrival_time
+    }
 }
 
 impl<B: HttpBody<Data = Bytes> + Unpin> HttpBody for TrackedBody<B> {
@@ -116,8 +108,7 @@ impl<B: HttpBody<Data = Bytes> + Unpin> HttpBody for TrackedBody<B> {
                 _ => 0,
             };
             if wait < MIN_STALL_DURATION * (1 + byte_count / MIN_PROGRESS_BYTES) as u32 {
-                let mut arrival_time = self.arrival_time.0.lock();
-                *arrival_time = arrival_time.add_duration(wait);
+                self.arrival_time = self.arrival_time.add_duration(wait);
             }
         }
         frame
@@ -132,13 +123,15 @@ impl<B: HttpBody<Data = Bytes> + Unpin> HttpBody for TrackedBody<B> {
     }
 }
 
-/// Wraps the `body` of a peer's `request`, which carries many messages. The returned time is the earliest
+/// Wraps the `body` of a peer's request, which carries many messages. The returned time is the earliest
 /// arrival of the latest chunk: the socket's bound when the body last had nothing to read.
-pub(crate) fn track_message_stream(request: &Parts, body: Body) -> (Body, ArrivalTime) {
-    let backlog = request.extensions.get::<Arc<SocketBacklog>>();
-    let backlog = backlog.expect("the listener adds it to a peer's request").clone();
-    let arrival_time = ArrivalTime(Arc::new(get_arrival_time(request).into()));
-    let (shared_time, mut chunks) = (arrival_time.clone(), body.into_data_stream());
+pub(crate) fn track_message_stream<B>(body: TrackedBody<B>) -> (Body, ArrivalTime)
+where
+    B: HttpBody<Data = Bytes, Error: Into<axum::BoxError>> + Send + Unpin + 'static,
+{
+    let TrackedBody { body, arrival_time, backlog, .. } = body;
+    let arrival_time = ArrivalTime(Arc::new(arrival_time.into()));
+    let (shared_time, mut chunks) = (arrival_time.clone(), BodyDataStream::new(body));
     let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let chunks = stream::poll_fn(move |context| {

@@ -1,6 +1,6 @@
 //! Reading and writing bodies, with their memory in the node's ledger and a timeout for stalls.
 
-use std::{io, time::Duration};
+use std::{fmt::Display, io, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
@@ -8,7 +8,7 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use futures::stream;
+use futures::{future::poll_immediate, stream};
 use http_body_util::BodyExt;
 use lantern_api::{ApiError, ErrorCode, check_limit};
 use lantern_scheduler::{MemoryAccount, ReservedBuffer, attach_guard};
@@ -22,10 +22,14 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A larger reply is passed to the connection in chunks of this size.
 const REPLY_CHUNK_BYTES: usize = 128 << 10;
 
+pub(crate) trait RequestBody: HttpBody<Data = Bytes, Error: Display> + Unpin {}
+
+impl<B: HttpBody<Data = Bytes, Error: Display> + Unpin> RequestBody for B {}
+
 /// Reads a body of at most `max_bytes`, and reserves its memory in `account` while it arrives. The node
 /// reserves the complete body itself.
 pub(crate) async fn read_body(
-    body: &mut Body,
+    body: &mut impl RequestBody,
     max_bytes: usize,
     account: &MemoryAccount,
 ) -> Result<Bytes, ApiError> {
@@ -34,7 +38,7 @@ pub(crate) async fn read_body(
 
 /// Like [`read_body`], but `open_account` selects the account from the body's first chunk.
 pub(crate) async fn read_attributed_body(
-    body: &mut Body,
+    body: &mut impl RequestBody,
     max_bytes: usize,
     open_account: impl FnOnce(&[u8]) -> MemoryAccount,
 ) -> Result<(Bytes, MemoryAccount), ApiError> {
@@ -59,8 +63,15 @@ pub(crate) async fn read_attributed_body(
 }
 
 /// Returns the data of the next frame of `body`, or `None` at its end.
-async fn read_chunk(body: &mut Body, max_wait: Duration) -> Result<Option<Bytes>, ApiError> {
-    let frame = timeout(max_wait, body.frame()).await.map_err(|_| report_timeout())?;
+async fn read_chunk(
+    body: &mut impl RequestBody,
+    max_wait: Duration,
+) -> Result<Option<Bytes>, ApiError> {
+    // A small body has usually arrived with its head, and then needs no timer.
+    let frame = match poll_immediate(body.frame()).await {
+        Some(frame) => frame,
+        None => timeout(max_wait, body.frame()).await.map_err(|_| report_timeout())?,
+    };
     let frame = frame.transpose().map_err(|error| {
         ApiError::new(ErrorCode::Unavailable, format!("cannot read the body: {error}"))
     })?;
@@ -118,7 +129,7 @@ pub(crate) fn attach_body(
 
 /// Reads and drops the body of a refused request. Most clients send the whole body before they read
 /// the reply, and would otherwise see a reset connection instead of the error.
-pub(crate) async fn discard_body(request: &Parts, mut body: Body) {
+pub(crate) async fn discard_body(request: &Parts, mut body: impl RequestBody) {
     if !request.headers.contains_key(header::EXPECT) {
         let read_frames = async { while let Some(Ok(_)) = body.frame().await {} };
         let _ = timeout(DISCARD_TIMEOUT, read_frames).await;

@@ -24,7 +24,7 @@ use self::splitting::{SplitCommit, split_batch};
 use crate::{
     ServerState,
     access::authenticate,
-    arrival::get_arrival_time,
+    arrival::TrackedBody,
     audit_log::AuditEntry,
     body::{attach_body, read_attributed_body},
     body_accounts::open_body_account,
@@ -40,7 +40,7 @@ const COMMITS_PER_POLL: usize = 16;
 pub(crate) async fn execute_batch(
     state: &Arc<ServerState>,
     request: &Parts,
-    body: &mut Body,
+    body: &mut TrackedBody,
     claims: &Claims,
     trace_id: u128,
 ) -> Result<Response, ApiError> {
@@ -54,8 +54,8 @@ pub(crate) async fn execute_batch(
     }
     let open_account =
         |chunk: &[u8]| open_body_account(state, claims, lantern_api::COMMIT_BATCH_PATH, chunk);
-    let (body, account) = read_attributed_body(body, MAX_REQUEST_BYTES, open_account).await?;
-    let arrival_time = get_arrival_time(request);
+    let (bytes, account) = read_attributed_body(body, MAX_REQUEST_BYTES, open_account).await?;
+    let (arrival_time, body) = (body.get_arrival_time(), bytes);
     // The commits are copies of parts of the body.
     let mut reservation = account.reserve_bytes(2 * body.len())?;
     let commits = split_batch(&body).await?;

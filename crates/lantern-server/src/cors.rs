@@ -44,9 +44,9 @@ impl CorsPolicy {
 }
 
 /// For an allowed origin, answers a preflight request, or adds the CORS headers to the reply of `handle_request`.
-pub(crate) async fn serve_origin<F: Future<Output = Response>>(
-    request: Request,
-    handle_request: impl Fn(Request) -> F,
+pub(crate) async fn serve_origin<B, F: Future<Output = Response>>(
+    request: Request<B>,
+    handle_request: impl Fn(Request<B>) -> F,
 ) -> Response {
     let layer = CorsLayer::new()
         .allow_origin(AllowOrigin::mirror_request())

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{body::Body, response::Response};
+use axum::response::Response;
 use futures::{FutureExt, future::BoxFuture};
 use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
@@ -38,6 +38,7 @@ use self::{
 };
 use crate::{
     ServerState,
+    access::DATABASE_HEADER_NAME,
     arrival::{MonitoredSocket, SocketBacklog, SocketMonitor, track_request},
     body::{STALL_TIMEOUT, discard_body},
     connection::StreamExecutor,
@@ -193,7 +194,7 @@ struct RequestService {
 
 async fn refuse_request(request: Request<Incoming>) -> Result<Response, Infallible> {
     let (head, body) = request.into_parts();
-    discard_body(&head, Body::new(body)).await;
+    discard_body(&head, body).await;
     let message = "the node's connections have used up their share of its file descriptors";
     Ok(convert_error(ApiError::new(ErrorCode::Unavailable, message)))
 }
@@ -214,7 +215,7 @@ impl Service<Request<Incoming>> for RequestService {
         dispatch_request(self.state.clone(), track_request(request, arrival_time, &self.backlog))
             .map(move |mut response| {
                 phase.iter().for_each(ConnectionPhase::await_head);
-                response.headers_mut().insert(lantern_api::DATABASE_HEADER, database_id);
+                response.headers_mut().insert(DATABASE_HEADER_NAME, database_id);
                 Ok(response)
             })
             .boxed()

@@ -32,6 +32,8 @@ const DURATION_BOUNDS_SECONDS: [f64; 18] = [
 /// The statuses that the alerting rules read. Their series exist from the start.
 const ALERTED_STATUSES: [u16; 5] = [200, 429, 500, 503, 504];
 
+const FREQUENT_ROUTES: [&str; 2] = ["commit", "query"];
+
 /// Failed requests that are logged in one second; the metrics count all of them.
 const MAX_LOG_LINES_PER_SECOND: u64 = 100;
 
@@ -50,15 +52,25 @@ pub(crate) struct HttpMetrics {
     pub backup_time_ms: AtomicU64,
     request_counts: Family<StatusLabels, Counter>,
     durations: Family<RouteLabels, Histogram, fn() -> Histogram>,
+    /// The series of those two families for the successes of [`FREQUENT_ROUTES`], which need no lookup.
+    frequent_series: [(Counter, Histogram); FREQUENT_ROUTES.len()],
     /// The Unix second times `MAX_LOG_LINES_PER_SECOND`, plus the lines logged in that second.
     log_line_counter: AtomicU64,
 }
 
 impl Default for HttpMetrics {
     fn default() -> Self {
+        let request_counts = Family::<_, Counter>::default();
+        let durations: Family<_, _, fn() -> Histogram> =
+            Family::new_with_constructor(|| Histogram::new(DURATION_BOUNDS_SECONDS));
+        let frequent_series = FREQUENT_ROUTES.map(|route| {
+            let count = request_counts.get_or_create_owned(&StatusLabels { route, status: 200 });
+            (count, durations.get_or_create_owned(&RouteLabels { route }))
+        });
         let metrics = Self {
-            request_counts: Family::default(),
-            durations: Family::new_with_constructor(|| Histogram::new(DURATION_BOUNDS_SECONDS)),
+            request_counts,
+            durations,
+            frequent_series,
             backup_time_ms: AtomicU64::new(0),
             log_line_counter: AtomicU64::new(0),
         };
@@ -83,8 +95,16 @@ impl HttpMetrics {
         duration: Duration,
         trace_id: u128,
     ) {
-        self.request_counts.get_or_create(&StatusLabels { route, status }).inc();
-        self.durations.get_or_create(&RouteLabels { route }).observe(duration.as_secs_f64());
+        let seconds = duration.as_secs_f64();
+        if let Some(index) = FREQUENT_ROUTES.iter().position(|name| *name == route && status == 200)
+        {
+            let (request_count, durations) = &self.frequent_series[index];
+            request_count.inc();
+            durations.observe(seconds);
+        } else {
+            self.request_counts.get_or_create(&StatusLabels { route, status }).inc();
+            self.durations.get_or_create(&RouteLabels { route }).observe(seconds);
+        }
         let (format_id, duration_ms) = (|| format!("{trace_id:032x}"), duration.as_millis() as u64);
         // Refusals under overload are counted, not logged, so that logging adds nothing to the load.
         if status >= 400 && (status != 429 && self.admit_log_line()) {

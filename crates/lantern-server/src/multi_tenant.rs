@@ -4,16 +4,18 @@ use axum::{body::Body, http::request::Parts, response::Response};
 use bytes::Bytes;
 use lantern_api::{
     ApiError, DROP_GENERATION_HEADER, INCARNATION_HEADER, MULTI_TENANT_QUERY_PATH,
-    MultiTenantSearch, RequestConditions, estimate_parsed_bytes,
+    MultiTenantSearch, estimate_parsed_bytes,
 };
 
 use crate::{
     ServerState,
     access::authenticate,
+    arrival::TrackedBody,
     body::{attach_body, read_attributed_body},
     body_accounts::{open_body_account, open_token_account},
     reply::{JSON_CONTENT_TYPE, create_response, insert_clock_header},
     restricted_query::check_permission_filter,
+    routes::parse_conditions,
     token::{Claims, Scope},
 };
 
@@ -25,7 +27,7 @@ const PARSED_COPY_COUNT: usize = 2;
 pub(crate) async fn search_tenants(
     state: &ServerState,
     head: &Parts,
-    body: &mut Body,
+    body: &mut TrackedBody,
     claims: &Claims,
     trace_id: u128,
 ) -> Result<Response, ApiError> {
@@ -34,8 +36,7 @@ pub(crate) async fn search_tenants(
         let message = format!("header {name} does not apply to {MULTI_TENANT_QUERY_PATH}");
         return Err(ApiError::invalid_request(message));
     }
-    let find_header = |name| Some(head.headers.get(name)?.to_str().unwrap_or_default());
-    let clock_echoes = RequestConditions::parse_headers(find_header)?.clock_echoes;
+    let clock_echoes = parse_conditions(head)?.clock_echoes;
     let open_account =
         |chunk: &[u8]| open_body_account(state, claims, MULTI_TENANT_QUERY_PATH, chunk);
     let (body, account) = read_attributed_body(body, MAX_BODY_BYTES, open_account).await?;

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ServerError, ServerState,
-    arrival::{get_arrival_time, track_message_stream},
+    arrival::{TrackedBody, track_message_stream},
     audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
     credentials::Credentials,
@@ -56,7 +56,10 @@ const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 const MAX_UNRESERVED_REPLY_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 
-pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -> Response {
+pub(crate) async fn handle_peer_request(
+    state: &ServerState,
+    request: Request<TrackedBody>,
+) -> Response {
     let secret = request.headers().get(SECRET_HEADER).map_or(&[][..], HeaderValue::as_bytes);
     if !state.peer_secret.verify_secret(secret, request.headers().get(DATABASE_HEADER)).await {
         let message = "only nodes of this cluster may use this route";
@@ -70,7 +73,7 @@ pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -
     let (request, mut body) = request.into_parts();
     if request.headers.contains_key(STREAM_HEADER) {
         let (node, shutdown) = (state.node.clone(), state.listener_shutdown.clone());
-        let (body, arrival_time) = track_message_stream(&request, body);
+        let (body, arrival_time) = track_message_stream(body);
         let handle_message = move |message| {
             let (node, arrival_time) = (node.clone(), arrival_time.get_value());
             async move { node.handle_peer_message_since(message, arrival_time).await }
@@ -86,7 +89,7 @@ pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -
     match read_body(&mut body, MAX_MESSAGE_BYTES, &account).await {
         Ok(message) => {
             let reply =
-                state.node.handle_peer_message_since(message, get_arrival_time(&request)).await;
+                state.node.handle_peer_message_since(message, body.get_arrival_time()).await;
             attach_body(create_response(BINARY_CONTENT_TYPE, Body::empty()), reply, account)
         }
         Err(error) => {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::{
-    body::{Body, HttpBody},
+    body::HttpBody,
     extract::{Query, Request},
     http::{HeaderName, HeaderValue, Method, header, request::Parts},
     response::Response,
@@ -23,7 +23,7 @@ use serde::Deserialize;
 use crate::{
     ServerState,
     access::authenticate,
-    arrival::get_arrival_time,
+    arrival::TrackedBody,
     audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
     commit_batch::execute_batch,
@@ -51,7 +51,10 @@ const MAX_AUTHENTICATION_AGE: Duration = Duration::from_millis(10);
 
 const TRACE_ID_HEADER: HeaderName = HeaderName::from_static("lantern-trace-id");
 
-pub(crate) async fn dispatch_request(state: Arc<ServerState>, request: Request) -> Response {
+pub(crate) async fn dispatch_request(
+    state: Arc<ServerState>,
+    request: Request<TrackedBody>,
+) -> Response {
     if state.cors_policy.find_allowed_origin(request.headers()).is_some() {
         let route_request = |request| route_request(&state, request).boxed();
         return Box::pin(serve_origin(request, route_request)).await;
@@ -59,7 +62,7 @@ pub(crate) async fn dispatch_request(state: Arc<ServerState>, request: Request) 
     route_request(&state, request).await
 }
 
-async fn route_request(state: &Arc<ServerState>, request: Request) -> Response {
+async fn route_request(state: &Arc<ServerState>, request: Request<TrackedBody>) -> Response {
     let (method, path) = (request.method(), request.uri().path());
     let (route, is_head) = (select_route(method, path), method == Method::HEAD);
     let mut response = match route {
@@ -83,7 +86,11 @@ fn report_readiness(state: &ServerState) -> Response {
 }
 
 /// Adds what every route shares: the trace id, error replies, metrics and the log line.
-async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request) -> Response {
+async fn handle_request(
+    state: &Arc<ServerState>,
+    route: Route,
+    request: Request<TrackedBody>,
+) -> Response {
     let start_time = Instant::now();
     let (mut request, mut body) = request.into_parts();
     let span =
@@ -134,8 +141,7 @@ async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request
         span.finish(&response);
     }
     state.metrics.record_request(route.get_name(), path, status, start_time.elapsed(), trace_id);
-    let mut trace_id = HeaderValue::try_from(format!("{trace_id:032x}"))
-        .expect("hexadecimal digits are a header value");
+    let mut trace_id = encode_trace_id(trace_id);
     // HPACK then does not add the unique value to its table, where it would evict the other headers.
     trace_id.set_sensitive(true);
     response.headers_mut().insert(TRACE_ID_HEADER, trace_id);
@@ -145,11 +151,27 @@ async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request
     response
 }
 
+/// Returns the 32 hexadecimal digits of `trace_id`.
+fn encode_trace_id(trace_id: u128) -> HeaderValue {
+    let digits: [u8; 32] = std::array::from_fn(|index| {
+        b"0123456789abcdef"[(trace_id >> (124 - 4 * index)) as usize & 15]
+    });
+    HeaderValue::from_bytes(&digits).expect("hexadecimal digits are a header value")
+}
+
+/// A request has few headers, so comparing their names is faster than parsing and hashing the expected ones.
+pub(crate) fn parse_conditions(request: &Parts) -> Result<RequestConditions, ApiError> {
+    RequestConditions::parse_headers(|expected_name| {
+        let (_, value) = request.headers.iter().find(|(name, _)| name.as_str() == expected_name)?;
+        Some(value.to_str().unwrap_or_default())
+    })
+}
+
 async fn execute_route(
     state: &Arc<ServerState>,
     route: Route,
     request: &mut Parts,
-    body: &mut Body,
+    body: &mut TrackedBody,
     trace_id: u128,
     timer: Option<&mut RequestTimer<'_>>,
     audit_entry: Option<&mut AuditEntry<'_>>,
@@ -176,8 +198,7 @@ async fn execute_route(
                     .ok_or(error)
             })?;
             let operation = (route.create_operation)(&parameter)?;
-            let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
-            let mut conditions = RequestConditions::parse_headers(find_header)?;
+            let mut conditions = parse_conditions(request)?;
             conditions.parent_span_id = find_sampled_span_id(request);
             let account = state.node.open_request_account(&tenant);
             let body_bytes = body.size_hint().lower() as usize;
@@ -187,7 +208,8 @@ async fn execute_route(
                 operation == TenantOperation::Query && !claims.scopes.contains(&Scope::Read);
             let max_bytes =
                 if is_restricted { MAX_RESTRICTED_BODY_BYTES } else { MAX_REQUEST_BYTES };
-            let body = read_body(body, max_bytes, &account).await?;
+            let bytes = read_body(body, max_bytes, &account).await?;
+            let (arrival_time, body) = (body.get_arrival_time(), bytes);
             drop(reservation);
             // The token can expire or be revoked while the body arrives, or while a long poll waits.
             if start_time.elapsed() > MAX_AUTHENTICATION_AGE {
@@ -220,7 +242,7 @@ async fn execute_route(
                 authenticate(state, head)?;
                 reply
             } else {
-                let execution = state.node.handle_request_since(request, get_arrival_time(head));
+                let execution = state.node.handle_request_since(request, arrival_time);
                 execution_account.attach_to(execution).await
             };
             if let Some(query) = restricted_query.filter(|_| reply.status == 200) {
@@ -305,4 +327,24 @@ async fn list_tenants(
     let page_names: Vec<TenantName> = remaining_names.by_ref().take(limit).cloned().collect();
     let next_cursor = remaining_names.next().and(page_names.last()).map(ToString::to_string);
     Ok(TenantList { next_cursor, ..state.node.list_named_tenants(page_names).await? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trace_id_has_the_digits_of_the_log_line() {
+        for trace_id in [0, 1, u128::MAX, 0x0123_4567_89ab_cdef_fedc_ba98_7654_3210] {
+            assert_eq!(encode_trace_id(trace_id), format!("{trace_id:032x}"));
+        }
+    }
+
+    #[test]
+    fn first_of_repeated_conditional_headers_applies_in_any_letter_case() {
+        let request = Request::builder().header("content-length", "1");
+        let request = request.header("Lantern-Incarnation", "3").header("lantern-incarnation", "4");
+        let (request, ()) = request.body(()).unwrap().into_parts();
+        assert_eq!(parse_conditions(&request).unwrap().incarnation, Some(lantern_api::Epoch(3)));
+    }
 }

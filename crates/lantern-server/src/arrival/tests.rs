@@ -50,13 +50,13 @@ async fn every_http2_request_of_a_backlog_is_as_old_as_the_backlog() {
     let (arrival_sender, mut arrival_times) = mpsc::unbounded_channel();
     let (backlog, service_backlog) = (socket.backlog.clone(), socket.backlog.clone());
     let service = service_fn(move |request| {
-        let (head, body) =
+        let mut body =
             track_request(request, service_backlog.get_earliest_arrival(), &service_backlog)
-                .into_parts();
+                .into_body();
         let arrival_sender = arrival_sender.clone();
         async move {
-            body.collect().await.unwrap();
-            arrival_sender.send(get_arrival_time(&head)).unwrap();
+            (&mut body).collect().await.unwrap();
+            arrival_sender.send(body.get_arrival_time()).unwrap();
             Ok::<_, Infallible>(Response::new(Body::empty()))
         }
     });
@@ -188,7 +188,7 @@ async fn only_an_upload_that_makes_progress_postpones_its_arrival() {
         let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Bytes, Infallible>>();
         let request =
             track_request(Request::new(Body::from_stream(chunks)), create_timestamp(0), &backlog);
-        let (head, mut body) = request.into_parts();
+        let mut body = request.into_body();
         assert!(futures::poll!(body.frame()).is_pending());
         for end_ms in (1..=30_000 / interval_ms).map(|index| index * interval_ms) {
             let start_ms = if is_node_paused { end_ms } else { end_ms - interval_ms };
@@ -197,7 +197,7 @@ async fn only_an_upload_that_makes_progress_postpones_its_arrival() {
         }
         sender.unbounded_send(Ok(vec![0; frame_bytes].into())).unwrap();
         body.frame().await.unwrap().unwrap();
-        assert_eq!(get_arrival_time(&head), create_timestamp(expected_ms));
+        assert_eq!(body.get_arrival_time(), create_timestamp(expected_ms));
     }
 }
 
@@ -206,8 +206,8 @@ async fn chunk_of_a_message_stream_has_the_bound_from_before_it_was_buffered() {
     let backlog = Arc::new(SocketBacklog::new(create_timestamp(0)));
     let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Bytes, Infallible>>();
     let request = Request::post(crate::peer::PEER_PATH).body(Body::from_stream(chunks)).unwrap();
-    let (head, body) = track_request(request, create_timestamp(0), &backlog).into_parts();
-    let (mut body, arrival_time) = track_message_stream(&head, body);
+    let body = track_request(request, create_timestamp(0), &backlog).into_body();
+    let (mut body, arrival_time) = track_message_stream(body);
     let (frame, ()) = tokio::join!(body.frame(), async {
         record_samples(&backlog, 0..=5000);
         tokio::time::sleep(SECOND).await;
