@@ -43,9 +43,10 @@ struct Home {
 }
 
 type Batch = Vec<(BlockRequest, oneshot::Sender<Bytes>)>;
+type Replies = Vec<(oneshot::Sender<Bytes>, Bytes)>;
 
 /// Passes replies to their reads, or holds them until [`Self::release_replies`].
-struct ReplyBuffer(Mutex<Option<Vec<(oneshot::Sender<Bytes>, Bytes)>>>);
+struct ReplyBuffer(Mutex<Option<Replies>>);
 
 impl ReplyBuffer {
     fn deliver_reply(&self, sender: oneshot::Sender<Bytes>, blocks: Bytes) {
