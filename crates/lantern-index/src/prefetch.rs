@@ -10,11 +10,23 @@ pub const ROW_PREFETCH_DISTANCE: usize = 12;
 /// Starts loading `value` into the CPU cache. Does nothing on processors other than x86-64.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
+    visit_lines(value, prefetch_address);
+}
+
+/// Like [`prefetch`], with [`prefetch_stream`]. It is faster for many values that are scattered in memory.
+#[inline(always)]
+pub fn prefetch_to_l2<T: ?Sized>(value: &T) {
+    visit_lines(value, prefetch_stream);
+}
+
+/// Calls `visit` with the address of each cache line of `value`.
+#[inline(always)]
+fn visit_lines<T: ?Sized>(value: &T, visit: impl Fn(*const i8)) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     let start = start.wrapping_sub(misalignment);
     for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
-        prefetch_address(start.wrapping_add(offset));
+        visit(start.wrapping_add(offset));
     }
 }
 

@@ -23,12 +23,13 @@
 
 use lantern_threshold::Threshold;
 
+use super::coarse_list::HEAD_GROUP_SIZE;
 use super::kernels::find_lanes_within;
 use super::list_scan::{FilterBuffer, GroupBounds, PendingRecord, SignMatch};
 use super::query::{BoundFormula, PREFETCH_DISTANCE, Thresholds};
 use super::simd::{InstructionSet, dispatch};
 use super::{Candidate, ListQuery, ListScan, RunQuery, Screen, Selection, Shortlist};
-use crate::prefetch::prefetch;
+use crate::prefetch::prefetch_to_l2;
 
 /// The seeds are chosen among this many vectors for each row of the shortlist, unless there are fewer.
 const SEED_POOL_FACTOR: Threshold = Threshold::new(128, 1..=2);
@@ -43,7 +44,7 @@ const QUEUE_LENGTH_FACTOR: Threshold = Threshold::new(16, 1..=2);
 /// queue, since later lists may make them unnecessary.
 const DEFERRED_MATCH_FACTOR: usize = 6;
 /// Records are read once there are this many, so that their loads overlap.
-const RECORD_BATCH_SIZE: usize = 128;
+const RECORD_BATCH_SIZE: usize = 384;
 /// The same for the ordinals of the groups that have passed a screen.
 const SCREENED_BATCH_SIZE: usize = 64;
 
@@ -188,7 +189,9 @@ impl<'q> Cascade<'q> {
                 },
             );
         } else {
-            self.stored_groups.reserve(scan.codes.get_ordinals().len());
+            let pool_group_count = SEED_POOL_FACTOR.get_value() * self.limit / HEAD_GROUP_SIZE;
+            let missing_count = pool_group_count.saturating_sub(self.stored_groups.len());
+            self.stored_groups.reserve(scan.codes.get_ordinals().len() + missing_count.min(512));
             scan.scan_heads(
                 head_formula,
                 threshold,
@@ -219,7 +222,7 @@ impl<'q> Cascade<'q> {
             screen,
             #[inline(always)]
             |group_index, lanes| {
-                prefetch(&scan.codes.get_ordinals()[group_index]);
+                prefetch_to_l2(&scan.codes.get_ordinals()[group_index]);
                 let group_index = group_index as u32;
                 self.screened_groups.push(ScreenedGroup { scan_index, group_index, lanes });
             },
@@ -423,12 +426,14 @@ impl<'q> Cascade<'q> {
         shortlist: &mut Shortlist,
     ) {
         let instruction_set = InstructionSet::select();
-        codes.iter().take(PREFETCH_DISTANCE).for_each(|&code| prefetch(code));
+        codes.iter().take(PREFETCH_DISTANCE).for_each(|&code| prefetch_to_l2(code));
         dispatch(
             #[inline(always)]
             || {
                 for (index, (vector, code)) in matches.iter().zip(codes).enumerate() {
-                    prefetch(codes.get(index + PREFETCH_DISTANCE).copied().unwrap_or_default());
+                    prefetch_to_l2(
+                        codes.get(index + PREFETCH_DISTANCE).copied().unwrap_or_default(),
+                    );
                     let ListState { scan, fine_query, .. } =
                         &mut self.lists[vector.scan_index as usize];
                     let query = fine_query

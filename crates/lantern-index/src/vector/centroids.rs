@@ -180,18 +180,24 @@ impl Centroids {
         );
     }
 
-    /// Returns the distance between the centroids `left` and `right`, plus its rounding error.
+    /// Writes the distance of each centroid from the centroid `index`, plus its rounding error, to `output`.
     #[inline(always)]
-    pub fn compute_max_distance(&self, left: usize, right: usize) -> f32 {
-        let mut product = 0i32;
-        for (&left, &right) in self.get_values(left).iter().zip(self.get_values(right)) {
-            product = product.wrapping_add(i32::from(left).wrapping_mul(right.into()));
+    pub fn compute_max_distances(&self, index: usize, output: &mut [f32]) {
+        let instruction_set = InstructionSet::select();
+        let biased = self.get_values(index).iter().map(|&value| value as u8 ^ BYTE_BIAS as u8);
+        let (biased, double_step) = (Vec::from_iter(biased), 2.0 * f64::from(self.steps[index]));
+        for (tile, output) in output.as_chunks_mut::<TILE_SIZE>().0.iter_mut().enumerate() {
+            let start = tile * TILE_SIZE;
+            let centroids = std::array::from_fn(|i| self.get_values(start + i));
+            let bias_terms = self.bias_terms.as_chunks().0[tile];
+            let [products] = multiply_tile(instruction_set, [&biased], centroids, bias_terms);
+            for i in 0..TILE_SIZE {
+                let squared_norms = self.squared_norms[start + i] + self.squared_norms[index];
+                let square = f64::from(squared_norms) * f64::from(1.0 + ROUNDING_ERROR)
+                    - double_step * f64::from(self.steps[start + i]) * f64::from(products[i]);
+                output[i] = (square as f32).sqrt();
+            }
         }
-        let [left_step, right_step] = [left, right].map(|index| f64::from(self.steps[index]));
-        let squared_norms = f64::from(self.squared_norms[left] + self.squared_norms[right]);
-        let square = squared_norms * f64::from(1.0 + ROUNDING_ERROR)
-            - 2.0 * left_step * right_step * f64::from(product);
-        square.sqrt() as f32
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

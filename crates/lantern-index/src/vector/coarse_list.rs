@@ -241,7 +241,7 @@ impl CoarseList {
 
     /// Starts loading the record at `position`, which must be below the vector count.
     pub fn prefetch_record(&self, position: usize) {
-        crate::prefetch::prefetch(&self.get_record(position)[..self.get_record_bytes()]);
+        crate::prefetch::prefetch_to_l2(&self.get_record(position)[..self.get_record_bytes()]);
     }
 
     pub(super) fn has_finite_norms(&self) -> bool {

@@ -76,6 +76,7 @@ impl GapColumn {
         Ok(Self(block.as_chunks().0.iter().map(|&bytes| u16::from_le_bytes(bytes)).collect()))
     }
 
+    #[inline]
     pub(super) fn get_gap(&self, list_index: usize) -> f32 {
         self.0.get(list_index).map_or(0.0, |&gap| f32::from_bits(u32::from(gap) << 16))
     }

@@ -9,13 +9,13 @@ use super::kernels::find_lanes_within;
 use super::query::{BoundFormula, Thresholds};
 use super::simd::{InstructionSet, dispatch};
 use super::{ListGeometry, RunQuery};
-use crate::prefetch::{prefetch_address, prefetch_stream};
+use crate::prefetch::prefetch_stream;
 
 /// The number of groups that are being loaded ahead of the one in use, with and without their heads.
 const HEAD_PREFETCH_DISTANCE: usize = 4;
 const ORDINAL_PREFETCH_DISTANCE: usize = 8;
 /// The number of records that are being loaded ahead of the one in use.
-const RECORD_PREFETCH_DISTANCE: usize = 10;
+const RECORD_PREFETCH_DISTANCE: usize = 32;
 
 /// How a scan finds the vectors whose records it reads. The last two find the same ones.
 pub enum Selection {
@@ -257,7 +257,7 @@ impl PendingRecord {
     #[inline(always)]
     fn prefetch_record(&self, record_bytes: usize) {
         for index in 0..4 {
-            prefetch_address(std::ptr::with_exposed_provenance(
+            prefetch_stream(std::ptr::with_exposed_provenance(
                 self.address + (record_bytes - 1) * index / 3,
             ));
         }

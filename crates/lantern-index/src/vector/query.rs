@@ -39,7 +39,7 @@ const UNDERFLOW_ERROR: f32 = 1e-16;
 /// reject nothing.
 const MIN_UNIT_RATIO: f64 = 1e-30;
 /// The number of codes that are being loaded ahead of the one in use.
-pub(super) const PREFETCH_DISTANCE: usize = 8;
+pub(super) const PREFETCH_DISTANCE: usize = 12;
 
 /// Returns the factor of `<w - c, r>` in a distance.
 pub(super) fn get_dot_weight(metric: Metric) -> f32 {
@@ -199,6 +199,7 @@ impl<'a> RunQuery<'a> {
     }
 
     /// Returns all lists, by the ascending distance of their centroids from the query.
+    #[inline]
     pub fn get_ranked_lists(&self) -> &[RankedList] {
         self.ranked_lists.get_or_init(|| rank_lists(self))
     }

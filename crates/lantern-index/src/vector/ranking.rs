@@ -17,10 +17,13 @@ use lantern_api::Metric;
 use super::query::ROUNDING_ERROR;
 use super::simd::dispatch;
 use super::{GapColumn, ListGeometry, NormBounds, RunQuery};
+use crate::prefetch::prefetch_to_l2;
 
 /// Rows are rounded to 8 bits before they are assigned to lists. That moves a row in any one direction
 /// by much less than this share of its norm.
 const ASSIGNMENT_ERROR: f32 = 1.0 / 127.0;
+/// The number of centroids that are being loaded ahead of the one in use.
+const CENTROID_PREFETCH_DISTANCE: usize = 6;
 
 /// One list of a quantizer, in the order of [`rank_lists`].
 #[derive(Clone, Copy)]
@@ -32,25 +35,32 @@ pub struct RankedList {
 
 /// Returns the lists by the ascending distance of their centroids from `query`.
 pub(super) fn rank_lists(query: &RunQuery) -> Vec<RankedList> {
-    let list_indexes = 0..query.quantizer.get_list_count() as u32;
-    let mut lists = Vec::from_iter(list_indexes.map(|list_index| RankedList {
-        geometry: query.measure_list(list_index),
-        centroid_distance: 0.0,
+    let (centroids, list_count) = (&query.quantizer.centroids, query.quantizer.get_list_count());
+    let geometries = Vec::from_iter((0..list_count).map(|list_index| {
+        if let Some((upcoming, _)) =
+            centroids.find_centroid(list_index + CENTROID_PREFETCH_DISTANCE)
+        {
+            prefetch_to_l2(upcoming);
+        }
+        query.measure_list(list_index as u32)
     }));
-    lists.sort_by_key(|list| list.geometry.squared_distance.to_bits());
-    let (centroids, nearest_index) = (&query.quantizer.centroids, lists[0].geometry.list_index);
-    dispatch(
-        #[inline(always)]
-        || {
-            for list in &mut lists[1..] {
-                list.centroid_distance = centroids.compute_max_distance(
-                    list.geometry.list_index as usize,
-                    nearest_index as usize,
-                );
-            }
-        },
-    );
-    lists
+    let compute_key = |geometry: &ListGeometry| {
+        u64::from(geometry.squared_distance.to_bits()) << u32::BITS | u64::from(geometry.list_index)
+    };
+    let mut keys = Vec::from_iter(geometries.iter().map(compute_key));
+    keys.sort_unstable();
+    let mut centroid_distances = vec![0.0; list_count];
+    if list_count > 1 {
+        dispatch(
+            #[inline(always)]
+            || centroids.compute_max_distances(keys[0] as u32 as usize, &mut centroid_distances),
+        );
+    }
+    let list_indexes = keys.into_iter().map(|key| key as u32 as usize);
+    Vec::from_iter(list_indexes.map(|index| RankedList {
+        geometry: geometries[index],
+        centroid_distance: centroid_distances[index],
+    }))
 }
 
 /// The bounds of the lists of one run.
@@ -71,6 +81,7 @@ impl<'a> ListRanking<'a> {
 
     /// Returns a sort key below which the list at `rank` of [`RunQuery::get_ranked_lists`] provably has no
     /// row. It may be NaN.
+    #[inline]
     pub fn compute_min_key(&self, rank: usize) -> f64 {
         if rank == 0 {
             return f64::NEG_INFINITY;

@@ -25,7 +25,7 @@ use super::coarse_list::HeadSlice;
 use super::kernels::{create_mismatch_tables, find_matching_lanes};
 use super::simd::{InstructionSet, dispatch};
 use super::{Confidence, ListScan};
-use crate::prefetch::{prefetch, prefetch_stream};
+use crate::prefetch::{prefetch_stream, prefetch_to_l2};
 
 /// A screen compares 64 bits from this cosine on. Below it, a few percent of the vectors would pass.
 const MIN_SHORT_COSINE: f32 = 0.85;
@@ -148,7 +148,7 @@ impl ListScan<'_> {
     pub fn prefetch_screen(&self, screen: Screen) {
         let list_index = self.geometry.list_index as usize;
         if let Some((centroid, _)) = self.query.quantizer.centroids.find_centroid(list_index) {
-            prefetch(&centroid[..64 * screen.slice_count]);
+            prefetch_to_l2(&centroid[..64 * screen.slice_count]);
         }
         for slices in &self.codes.get_head_slices()[..screen.slice_count] {
             slices.iter().take(GROUP_PREFETCH_DISTANCE).for_each(prefetch_slice);

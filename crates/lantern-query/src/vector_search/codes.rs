@@ -11,8 +11,9 @@ use std::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
 use futures::future::{try_join_all, try_join4};
+use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
-    Candidate, Cascade, FineMatch, ListScan, Quantizer, RunQuery, Screen, Shortlist,
+    Candidate, Cascade, CoarseList, FineMatch, ListScan, Quantizer, RunQuery, Screen, Shortlist,
 };
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, VectorField};
 use lantern_scheduler::{StageTimer, yield_if_due};
@@ -64,16 +65,23 @@ pub(super) struct PendingList<'a> {
     pub min_key: f64,
     /// Whether it has the nearest centroid of a run with several lists.
     pub is_nearest: bool,
-    /// See [`AllowedRows::allows_screens`].
-    pub allows_screen: bool,
-    /// The screen for some earlier threshold.
-    pub screen: Option<Screen>,
+    /// The screen for `screen_threshold`, which is at least the present threshold.
+    screen: Option<Screen>,
+    /// It is negative infinity unless [`AllowedRows::allows_screens`].
+    screen_threshold: f64,
 }
 
-impl PendingList<'_> {
-    /// Returns whether the list has a screen.
+impl<'a> PendingList<'a> {
+    pub fn new(scan: ListScan<'a>, min_key: f64, is_nearest: bool, allows_screen: bool) -> Self {
+        let screen_threshold = if allows_screen { f64::INFINITY } else { f64::NEG_INFINITY };
+        Self { scan, min_key, is_nearest, screen: None, screen_threshold }
+    }
+
+    /// Returns whether the list has a screen at `threshold`.
     pub fn update_screen(&mut self, threshold: f64) -> bool {
-        self.screen = self.allows_screen.then(|| self.scan.create_screen(threshold)).flatten();
+        if threshold < self.screen_threshold {
+            (self.screen, self.screen_threshold) = (self.scan.create_screen(threshold), threshold);
+        }
         self.screen.is_some()
     }
 }
@@ -229,6 +237,9 @@ impl<'a> CodeScan<'a> {
         let (mut lists, mut vector_count) = (lists.into_iter(), 0);
         while let Some(mut list) = lists.next() {
             let threshold = self.shortlist.get_threshold();
+            if let Some(upcoming) = lists.as_slice().get(2 * SCREEN_PREFETCH_DISTANCE) {
+                prefetch::<CoarseList>(&upcoming.scan.codes);
+            }
             if let Some(upcoming) = lists.as_mut_slice().get_mut(SCREEN_PREFETCH_DISTANCE - 1)
                 && upcoming.update_screen(threshold)
             {

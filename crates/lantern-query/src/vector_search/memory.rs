@@ -41,8 +41,12 @@ impl<'a> MemoryScan<'a> {
             if self.allowed.is_sparse(row_count) { Selection::Ordinals } else { Selection::Heads };
         let geometry = query.measure_list(0);
         let scan = ListScan { query, geometry, codes, allowed, selection, part_index };
-        let (min_key, allows_screen) = (f64::NEG_INFINITY, self.allowed.allows_screens(row_count));
-        Some(PendingList { scan, min_key, is_nearest: false, allows_screen, screen: None })
+        Some(PendingList::new(
+            scan,
+            f64::NEG_INFINITY,
+            false,
+            self.allowed.allows_screens(row_count),
+        ))
     }
 
     /// Offers each of `ordinals` that has a vector to `shortlist`, with the estimate from its fine code.

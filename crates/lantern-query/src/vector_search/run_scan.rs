@@ -298,7 +298,7 @@ impl<'a> RunScan<'a> {
             let selection = if is_sparse { Selection::Ordinals } else { Selection::Heads };
             let scan = self.create_scan(rank, codes, selection);
             let is_nearest = rank == 0 && list_count > 1;
-            output.push(PendingList { scan, min_key, is_nearest, allows_screen, screen: None });
+            output.push(PendingList::new(scan, min_key, is_nearest, allows_screen));
         }
         if is_sparse {
             let lists = output[start..].iter_mut();

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lantern_cache::{ReadOptions, ResidentTable, Retention};
 use lantern_index::codec::DecodeError;
-use lantern_index::prefetch::prefetch;
+use lantern_index::prefetch::prefetch_to_l2;
 use lantern_index::vector::{CoarseList, FineMatch, RowPositions};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 
@@ -101,7 +101,7 @@ impl VectorIndex {
         let lists = self.resident.lists.read();
         let lists = Vec::from_iter(list_indexes.iter().map(|&index| lists.get(index as usize)));
         // Each atomic increment would otherwise wait for its own cache miss.
-        lists.iter().flatten().for_each(|list| prefetch::<CoarseList>(list));
+        lists.iter().flatten().for_each(|list| prefetch_to_l2::<CoarseList>(list));
         lists.into_iter().map(Option::<&Arc<_>>::cloned).collect()
     }
 
