@@ -14,7 +14,7 @@ At full size, five of fifteen nodes carried the whole load by accident. Two of t
 | Stop all queries whenever a commit is refused | Not built. One tenant's excess commits would stop its neighbours. So the rule skips a tenant whose writes take over half of the cores, and large commits, which wait by design |
 | Give admitted queries no CPU time | Tried. They timed out after 10 s instead of being refused |
 | Refuse new queries from three quarters of the limit | Tried. A load that needed no such step lost 81% of its queries, which is above the bound of `backlog_of_queries_causes_no_refused_commit` |
-| **Refuse new queries, and pause warming and merges, from nine tenths** | Chosen |
+| **Refuse new queries, and pause warming and merges, from nine tenths** | Chosen. Queries [have since got a quarter of the CPU time back](bugs/overloaded-node-refused-all-queries.md) |
 
 ## Why tenants stayed
 

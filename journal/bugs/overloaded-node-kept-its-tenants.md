@@ -5,7 +5,7 @@ that was already refusing requests.
 
 **Cause and fix.** Queries and merges had fixed shares, handovers competed equally with all other checkpoints, and a drain knew no loads. [The design](../overload-order.md) has the changes.
 
-**Tests.** `node_that_refuses_commits_for_lack_of_cpu_time_serves_no_queries`, `excess_commits_of_one_tenant_refuse_no_query_of_another`, both tests of `simulated/overload/relief.rs`, and
+**Tests.** `node_that_refuses_commits_for_lack_of_cpu_time_gives_queries_a_quarter_of_it`, `excess_commits_of_one_tenant_refuse_no_query_of_another`, both tests of `simulated/overload/relief.rs`, and
 `cold_node_with_a_backlog_sheds_tenants_to_idle_nodes_that_are_cold_too`.
 
 Two tests had been lenient. The surge test skipped every seed whose control failed; no seed fails a query now, with or without the surge, so all 40 must pass. The test of a draining reader has four nodes again.

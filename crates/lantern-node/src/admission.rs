@@ -226,7 +226,7 @@ impl Admission {
         let pressure = &mut times.pressure;
         pressure.add_sample(&self.pressure_reports, are_writes_waiting || has_io_backlog, now);
         pressure.configure_schedulers(&self.cpu, self.context.cache.get_bucket(), now);
-        // Refused queries are not in the CPU queue.
+        // Paused warming and merges are not in the CPU queue.
         let has_waiters =
             are_writes_waiting || is_waiting(Class::Query) || pressure.needs_all_cores(now);
         times.queue_start_time = has_waiters.then(|| times.queue_start_time.unwrap_or(now));

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Over half of its limit: it *lags* | CPU time | Other classes, on three quarters of the cores |
 //! | | Reads of the bucket | All reads of queries, warming and merges |
-//! | Over nine tenths: its commits are *at risk* | CPU time | New queries are refused, and warming and merges pause |
+//! | Over nine tenths: its commits are *at risk* | CPU time | Queries beyond a quarter of the CPU time. Warming and merges pause |
 //! | | The link | The uploads of merges |
 //!
 //! Nothing yields a resource that is not short, so a slow store stops no query. Work that a commit or a

@@ -30,7 +30,8 @@ pub enum CheckpointPriority {
     Fair,
     /// Checkpoints precede all other work on three quarters of the cores.
     Urgent,
-    /// In addition, new queries are refused, and merges get only cores that no other work needs.
+    /// In addition, merges get only cores that no other work needs, and so do queries beyond a quarter of
+    /// the CPU time.
     Exclusive,
 }
 
@@ -66,7 +67,7 @@ impl CpuScheduler {
     }
 
     /// Returns whether a request should be admitted, which it is unless tasks of the same tenant,
-    /// class and size have a persistent backlog, or it is a query during [`CheckpointPriority::Exclusive`].
+    /// class and size have a persistent backlog.
     pub fn admit_task(&self, context: WorkContext, size: TaskSize) -> bool {
         self.threads.admit_task(GroupKey::new(context, size))
     }

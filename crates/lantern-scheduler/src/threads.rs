@@ -44,8 +44,8 @@ const RESERVED_CORE_DIVISOR: usize = 4;
 /// A longer simulated poll has included a pause of the process.
 const MAX_POLL_CHARGE: Duration = Duration::from_secs(1);
 
-/// During a backlog of the I/O threads, queries keep the CPU time of the cores divided by this number.
-/// Without it, one tenant's excess commits would stop the queries of all others.
+/// During a backlog of the I/O threads or [`CheckpointPriority::Exclusive`], queries keep the CPU time of the
+/// cores divided by this number. Without it, excess commits would stop the queries of all other tenants.
 const QUERY_CORE_DIVISOR: u32 = 4;
 
 /// Queries that have exceeded that reserve on spare cores lose it for at most this long.
@@ -236,9 +236,6 @@ impl PoolThreads {
 
     pub fn admit_task(&self, key: GroupKey) -> bool {
         let mut state = self.state.lock();
-        if key.class == Class::Query && state.checkpoint_priority == CheckpointPriority::Exclusive {
-            return false;
-        }
         let group = state.groups.get_mut(&key);
         group.is_none_or(|group| group.backlog.admit_task(self.runtime.now()))
     }
@@ -294,7 +291,10 @@ impl PoolThreads {
         cpu_time: Duration,
         now: Duration,
     ) {
-        if task.group.class == Class::Query && self.runtime.count_backlogged_io_threads() > 0 {
+        if task.group.class == Class::Query
+            && (state.checkpoint_priority == CheckpointPriority::Exclusive
+                || self.runtime.count_backlogged_io_threads() > 0)
+        {
             let start_time = state.query_debt_end_time.max(now.saturating_sub(cpu_time));
             let debt = cpu_time * QUERY_CORE_DIVISOR / self.core_count as u32;
             state.query_debt_end_time = (start_time + debt).min(now + MAX_QUERY_DEBT);
@@ -322,16 +322,16 @@ impl PoolThreads {
         let get_running_count = |class: Class| state.running_class_counts[class as usize];
         let has_queries = get_running_count(Class::Query) + queue.count_items(Class::Query) > 0;
         let io_thread_count = self.runtime.count_backlogged_io_threads();
-        let admits_query = io_thread_count == 0
-            || running_count + io_thread_count < self.core_count
+        let is_exclusive = state.checkpoint_priority == CheckpointPriority::Exclusive;
+        let has_spare_core = running_count + io_thread_count < self.core_count
+            && (!is_exclusive || queue.count_items(Class::Checkpoint) == 0);
+        let admits_query = (io_thread_count == 0 && !is_exclusive)
+            || has_spare_core
             || now >= state.query_debt_end_time;
         state.has_deferred_query |= !admits_query && queue.count_items(Class::Query) > 0;
         let admits_merge = (!has_queries && io_thread_count == 0)
             || get_running_count(Class::Merge) < self.core_count.div_ceil(MERGE_CORE_DIVISOR);
-        let admits_merge = admits_merge
-            && (state.checkpoint_priority < CheckpointPriority::Exclusive
-                || (running_count + io_thread_count < self.core_count
-                    && queue.count_items(Class::Checkpoint) == 0));
+        let admits_merge = admits_merge && (!is_exclusive || has_spare_core);
         let prefers_checkpoint = state.checkpoint_priority >= CheckpointPriority::Urgent
             && get_running_count(Class::Checkpoint)
                 < self.core_count - self.core_count / RESERVED_CORE_DIVISOR;

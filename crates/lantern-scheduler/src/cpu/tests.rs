@@ -232,6 +232,21 @@ async fn queries_get_only_a_quarter_of_the_cores_that_the_io_threads_need() {
 }
 
 #[lantern_virtual_time::test]
+async fn queries_keep_a_quarter_of_the_cores_beside_exclusive_checkpoints() {
+    let cpu = create_scheduler();
+    cpu.set_checkpoint_priority(CheckpointPriority::Exclusive);
+    let get_query_time = || cpu.get_usage()[Class::Query as usize].cpu_time;
+    spawn_backlog(&cpu, Class::Checkpoint, TaskSize::Unbounded, 10).await;
+    spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 10).await;
+    let start_time = get_query_time();
+    sleep(2000 * POLL_TIME).await;
+    let core_count = (get_query_time() - start_time).div_duration_f64(2000 * POLL_TIME);
+    assert!((0.48..0.52).contains(&core_count), "{core_count}");
+    assert!(!cpu.admit_task(create_context(Class::Query, 0), TaskSize::Unbounded));
+    assert!(cpu.admit_task(create_context(Class::Query, 10), TaskSize::Unbounded));
+}
+
+#[lantern_virtual_time::test]
 async fn backlog_of_the_io_threads_does_not_delay_checkpoints() {
     let process = SimulatedProcess::new(1);
     process.set_poll_time(POLL_TIME);

@@ -58,25 +58,27 @@ async fn backlog_of_queries_causes_no_refused_commit() {
     assert!((0.3..0.8).contains(&query_refusals), "{query_refusals}");
 }
 
-/// Offers more commits to `writers` than the node can checkpoint, beside scans of `readers`. Returns the
-/// fraction of those that was refused.
-async fn offer_excess_commits(writers: &[&str], readers: &[&str]) -> f64 {
+/// Offers more commits to `writers` than the node can checkpoint, beside `query_rate` scans a second of
+/// `readers`. Returns the fraction of those that was refused.
+async fn offer_excess_commits(writers: &[&str], readers: &[&str], query_rate: u32) -> f64 {
     let cluster = start_cluster().await;
     cluster.get_node(0).process.set_poll_time(Duration::from_millis(2));
-    let (commit_refusals, query_refusals) = tokio::join!(biased; offer_load(&cluster, writers, true, 600), offer_load(&cluster, readers, false, 5));
+    let (commit_refusals, query_refusals) = tokio::join!(biased; offer_load(&cluster, writers, true, 600), offer_load(&cluster, readers, false, query_rate));
     assert!(commit_refusals > 0.1, "{commit_refusals}");
     query_refusals
 }
 
+/// A scan takes 0.1 s of CPU time, so a quarter of the two cores executes five a second.
 #[lantern_virtual_time::test]
-async fn node_that_refuses_commits_for_lack_of_cpu_time_serves_no_queries() {
-    let query_refusals = offer_excess_commits(&TENANTS, &TENANTS).await;
-    assert!(query_refusals > 0.9, "{query_refusals}");
+async fn node_that_refuses_commits_for_lack_of_cpu_time_gives_queries_a_quarter_of_it() {
+    assert_eq!(offer_excess_commits(&TENANTS, &TENANTS, 4).await, 0.0);
+    let query_refusals = offer_excess_commits(&TENANTS, &TENANTS, 20).await;
+    assert!((0.65..0.78).contains(&query_refusals), "{query_refusals}");
 }
 
 #[lantern_virtual_time::test]
 async fn excess_commits_of_one_tenant_refuse_no_query_of_another() {
-    assert_eq!(offer_excess_commits(&TENANTS[..1], &TENANTS[1..]).await, 0.0);
+    assert_eq!(offer_excess_commits(&TENANTS[..1], &TENANTS[1..], 5).await, 0.0);
 }
 
 #[lantern_virtual_time::test]
