@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{
-    link::ReaderLink,
+    link::{MAX_PENDING_QUERIES_PER_CORE, ReaderLink},
     set::{ReaderSet, Target},
 };
 use crate::{context::NodeContext, encoding::encode_query_response};
@@ -52,7 +52,7 @@ pub(super) async fn run_attempts(
 }
 
 impl Attempts<'_> {
-    /// At most two attempts run at once: a slow one on a reader, and its hedge.
+    /// At most two attempts run at once: a slow one, and its hedge.
     async fn find_response(&self) -> Result<Bytes, TenantError> {
         let (mut attempts, mut running_targets) = (FuturesUnordered::new(), Vec::new());
         let (mut tried_targets, mut owner_refusal, mut needs_owner) = (Vec::new(), None, false);
@@ -75,7 +75,7 @@ impl Attempts<'_> {
             let (outcome, target) = tokio::select! {
                 biased;
                 result = attempts.select_next_some() => result,
-                () = self.wait_until_overdue(&running_targets, start_time) => {
+                () = self.wait_until_overdue(&running_targets, start_time), if !needs_owner => {
                     if !std::mem::replace(&mut is_overdue, true) {
                         self.context.counters.reader_fallbacks.increment();
                     }
@@ -125,10 +125,22 @@ impl Attempts<'_> {
         )
     }
 
-    /// Returns only if the one running attempt is on a reader. Leaves the hedge half of a short timeout.
+    /// Returns only if one attempt is running. Leaves the hedge half of a short timeout.
     async fn wait_until_overdue(&self, running_targets: &[Target], start_time: Duration) {
-        let [Target::Reader(link)] = running_targets else { return std::future::pending().await };
         let hedge_delay = self.set.lock().get_hedge_delay().min(self.query.get_timeout() / 2);
+        let link = match running_targets {
+            [Target::Reader(link)] => link,
+            // While no reader serves, the owner admits a burst that it may need seconds for.
+            [Target::Owner] => loop {
+                sleep(hedge_delay.max(HEDGE_RETRY_INTERVAL)).await;
+                let max_count =
+                    MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count();
+                if self.tenant.count_running_tasks() > max_count {
+                    return;
+                }
+            },
+            _ => return std::future::pending().await,
+        };
         let get_remaining_time = || {
             link.get_hedge_time(start_time, hedge_delay).saturating_sub(self.context.runtime.now())
         };

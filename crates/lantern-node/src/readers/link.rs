@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use lantern_api::TenantName;
-use lantern_cluster::{Peer, TransportError};
+use lantern_cluster::{MovingAverage, Peer, TransportError};
 use lantern_tenant::{Feed, ReadPosition, ReaderRefusal, ReaderStatus};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -26,7 +26,14 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Bounds the queries that wait on a reader for any reason, such as records that it has yet to apply.
-const MAX_PENDING_QUERIES_PER_CORE: usize = 12;
+pub(super) const MAX_PENDING_QUERIES_PER_CORE: usize = 12;
+
+/// A reader may also have as many queries as it answers in this time, which is the bound of the `cpu` gate.
+/// With fewer, it would idle between two bursts whose excess the owner has refused.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(250);
+
+/// Its rate follows from the latencies and the queue lengths of about this many answers.
+const RATE_SAMPLE_COUNT: u32 = 32;
 
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,6 +52,8 @@ pub(super) struct ReaderLink {
     peer: Peer,
     availability: Mutex<Availability>,
     pending_query_count: AtomicUsize,
+    /// Of its answered queries: the seconds that each took, and `pending_query_count` when it was sent.
+    answer_averages: Mutex<[MovingAverage; 2]>,
     last_answer_time: Mutex<Duration>,
     /// The confirmed records that the reader lacked after its last update.
     lag_record_count: AtomicU64,
@@ -64,6 +73,7 @@ impl ReaderLink {
             peer,
             availability: Mutex::default(),
             pending_query_count: 0.into(),
+            answer_averages: Mutex::default(),
             last_answer_time: Mutex::default(),
             lag_record_count: 0.into(),
         })
@@ -74,8 +84,10 @@ impl ReaderLink {
     pub fn find_load(&self, is_hedge: bool, now: Duration) -> Option<usize> {
         let (availability, query_count) =
             (self.availability.lock(), self.pending_query_count.load(Relaxed));
-        let is_full =
-            query_count >= MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count();
+        let [latency, queue_length] = self.answer_averages.lock().map(|average| average.value);
+        let is_full = query_count
+            >= MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count()
+            && query_count as f64 * latency >= MAX_QUEUE_TIME.as_secs_f64() * queue_length;
         ((availability.start_time..availability.end_time).contains(&now) && (is_hedge || !is_full))
             .then_some(query_count)
     }
@@ -89,6 +101,11 @@ impl ReaderLink {
         (start_time + hedge_delay).min(progress_time + max_answer_interval)
     }
 
+    /// Returns whether the reader has a cached index and has recently been up to date.
+    pub fn is_serving(&self, now: Duration) -> bool {
+        now < self.availability.lock().end_time
+    }
+
     pub fn get_lag_record_count(&self) -> u64 {
         self.lag_record_count.load(Relaxed)
     }
@@ -97,16 +114,10 @@ impl ReaderLink {
         self.availability.lock().start_time = self.context.runtime.now() + SUSPENSION_DURATION;
     }
 
-    /// Sends one update at a time, for as long as the peer is a healthy reader in the plan.
-    pub async fn run_updates(&self, mut feed: Feed) {
+    /// Sends one update at a time, for as long as `is_needed` returns true.
+    pub async fn run_updates(&self, mut feed: Feed, mut is_needed: impl FnMut() -> bool) {
         let mut previous_position = None;
-        while self
-            .context
-            .cluster
-            .get_view()
-            .iterate_readers(&self.tenant)
-            .any(|peer| peer.id == self.peer.id)
-        {
+        while is_needed() {
             let (start_time, position) = (self.context.runtime.now(), feed.get_position());
             let status = self.send_update(&mut feed).await;
             let reader_position = status.map(|status| status.position);
@@ -154,13 +165,19 @@ impl ReaderLink {
         body: &[u8],
         deadline: Duration,
     ) -> Result<Bytes, ReaderRefusal> {
-        self.pending_query_count.fetch_add(1, Relaxed);
+        let queue_length = self.pending_query_count.fetch_add(1, Relaxed) + 1;
         scopeguard::defer! { self.pending_query_count.fetch_sub(1, Relaxed); }
-        let timeout = deadline.saturating_sub(self.context.runtime.now());
+        let start_time = self.context.runtime.now();
+        let timeout = deadline.saturating_sub(start_time);
         let message = Message::QueryReplica { tenant: self.tenant.clone(), position, timeout };
         let refusal = match self.context.call_peer(&self.peer, &message, body).await {
             Ok((Ok(()), response)) => {
-                *self.last_answer_time.lock() = self.context.runtime.now();
+                let now = self.context.runtime.now();
+                *self.last_answer_time.lock() = now;
+                let [mean_latency, mean_length] = &mut *self.answer_averages.lock();
+                mean_latency
+                    .add_sample(now.saturating_sub(start_time).as_secs_f64(), RATE_SAMPLE_COUNT);
+                mean_length.add_sample(queue_length as f64, RATE_SAMPLE_COUNT);
                 return Ok(response);
             }
             Ok((Err(refusal), _)) => refusal,

@@ -8,7 +8,7 @@ mod attempts;
 mod link;
 mod set;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,6 +19,9 @@ use parking_lot::Mutex;
 
 use self::{attempts::run_attempts, link::ReaderLink, set::ReaderSet};
 use crate::{context::NodeContext, encoding::encode_query_response};
+
+/// A reader that the plan has replaced serves until its replacement does, but at most for this long.
+const MAX_REPLACEMENT_TIME: Duration = Duration::from_secs(120);
 
 /// Links belong to one epoch, because a tenant that is opened again has other checkpoint numbers.
 type SetKey = (TenantName, Epoch);
@@ -80,17 +83,36 @@ impl QueryDispatcher {
     fn start_link(self: &Arc<Self>, tenant: &Tenant, peer: &Peer) -> Arc<ReaderLink> {
         let (key, log, feed) = (create_key(tenant), tenant.get_log().clone(), tenant.open_feed());
         let link = ReaderLink::new(self.context.clone(), key.0.clone(), peer.clone());
-        let (dispatcher, task_link, reader) = (self.clone(), link.clone(), peer.id);
+        let (dispatcher, task_link, reader) = (self.clone(), link.clone(), peer.clone());
         self.context.runtime.spawn(async move {
+            let mut planned_time = dispatcher.context.runtime.now();
+            let is_needed = || dispatcher.is_reader_needed(&key, &reader, &mut planned_time);
             tokio::select! {
                 biased;
                 () = log.wait_deposed() => {}
-                () = task_link.run_updates(feed) => {}
+                () = task_link.run_updates(feed, is_needed) => {}
             }
             let mut sets = dispatcher.sets.lock();
-            sets.entry(key).or_default().lock().remove_link(reader);
+            sets.entry(key).or_default().lock().remove_link(reader.id);
             sets.retain(|_, set| !set.lock().is_empty());
         });
         link
+    }
+
+    /// Returns whether `reader` is healthy, and is in the plan or stands in for a reader that is still cold.
+    /// `planned_time` is when it was last in the plan.
+    fn is_reader_needed(&self, key: &SetKey, reader: &Peer, planned_time: &mut Duration) -> bool {
+        let (view, now) = (self.context.cluster.get_view(), self.context.runtime.now());
+        if view.iterate_readers(&key.0).any(|peer| peer.id == reader.id) {
+            *planned_time = now;
+            return true;
+        }
+        let Some(set) = self.sets.lock().get(key).cloned() else { return false };
+        let (set, local_id) = (set.lock(), self.context.get_local().id);
+        now < *planned_time + MAX_REPLACEMENT_TIME
+            && view.find_healthy(reader.into()) == Some(reader)
+            && set.is_serving(reader.id, now)
+            && (view.iterate_readers(&key.0))
+                .any(|peer| peer.id != local_id && !set.is_serving(peer.id, now))
     }
 }

@@ -43,6 +43,10 @@ impl ReaderSet {
         self.links.remove(&reader);
     }
 
+    pub fn is_serving(&self, reader: NodeId, now: Duration) -> bool {
+        self.links.get(&reader).is_some_and(|link| link.is_serving(now))
+    }
+
     pub fn get_max_lag_record_count(&self) -> u64 {
         self.links.values().map(|link| link.get_lag_record_count()).max().unwrap_or(0)
     }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use lantern_api::TenantOperation;
 use lantern_bucket::Connectivity;
 use lantern_node::{Layout, NodeOptions};
+use lantern_scheduler::Class;
 use serde_json::{Value, json};
 
 use crate::harness::{Reply, TestCluster, create_options, get_address, read_seed, sleep_seconds};
@@ -142,6 +143,78 @@ async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with
     sleep_seconds(90).await;
     assert_eq!(tenant.count_replicas(), 0);
     tenant.cluster.assert_settled().await;
+}
+
+impl HotTenant {
+    /// Sends `query_count` queries at once after every `interval`, and returns the number that failed.
+    async fn send_bursts(&self, query_count: u32, interval: Duration, burst_count: u32) -> usize {
+        let request = json!({"queries": [{"type": "count"}], "min_position": 0});
+        let send_query = async |index: u32| {
+            tokio::time::sleep(interval * (index / query_count)).await;
+            self.cluster.send_request(self.owner, TENANT, TenantOperation::Query, &request).await
+        };
+        let replies = join_all((0..query_count * burst_count).map(send_query)).await;
+        replies.iter().flatten().filter(|reply| reply.status != 200).count()
+    }
+
+    fn list_other_nodes(&self) -> Vec<usize> {
+        self.cluster.list_running_nodes().into_iter().filter(|index| *index != self.owner).collect()
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn owner_refuses_no_query_that_its_readers_have_the_cores_for() {
+    let tenant = HotTenant::start(3).await;
+    // The readers then execute 2,000 queries a second, and the owner 100.
+    for reader in tenant.list_other_nodes() {
+        tenant.cluster.get_node(reader).process.set_poll_time(POLL_TIME / 10);
+    }
+    tenant.run_load(1).await;
+    assert_eq!(tenant.send_bursts(60, Duration::from_millis(40), 100).await, 0);
+}
+
+#[lantern_virtual_time::test]
+async fn burst_that_waits_on_the_owner_moves_to_the_readers_when_they_return() {
+    let tenant = HotTenant::start(3).await;
+    let get_process = |index| tenant.cluster.get_node(index).process;
+    let processes = Vec::from_iter(tenant.list_other_nodes().into_iter().map(get_process));
+    processes.iter().for_each(|process| process.pause());
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    let resume_readers = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        processes.iter().for_each(|process| process.resume());
+    };
+    // The owner alone executes 1,000 queries within their timeout.
+    let (failure_count, ()) =
+        tokio::join!(tenant.send_bursts(1400, Duration::ZERO, 1), resume_readers);
+    assert_eq!(failure_count, 0);
+}
+
+#[lantern_virtual_time::test]
+async fn replaced_reader_serves_until_its_replacement_has_the_index() {
+    for (stalled_classes, is_replaced) in [(&[Class::Warming][..], false), (&[], true)] {
+        let mut options = create_options(Layout::Shared);
+        options.cluster.zone = Some("first".into());
+        let mut cluster = TestCluster::start(2, options).await;
+        cluster.poll_time = POLL_TIME;
+        (0..2).for_each(|index| cluster.get_node(index).process.set_poll_time(POLL_TIME));
+        let owner = cluster.create_tenant(0, TENANT).await;
+        cluster.commit_row(owner, TENANT, "row").await;
+        cluster.call_operation(owner, TENANT, TenantOperation::Checkpoint).await;
+        let mut tenant = HotTenant { cluster, owner, acknowledged_position: Cell::new(1) };
+        // This load needs one reader, which the plan moves to another zone as soon as there is one.
+        let interval = Duration::from_millis(55);
+        tenant.send_bursts(4, interval, 600).await;
+        tenant.cluster.options.cluster.zone = Some("second".into());
+        tenant.cluster.stalled_read_classes = stalled_classes;
+        tokio::join!(tenant.cluster.start_nodes([2]), tenant.send_bursts(4, interval, 300));
+        let get_query_count = |index| tenant.cluster.get_metrics(index).reader_queries_total;
+        let previous_count = get_query_count(1 - owner);
+        tenant.send_bursts(4, interval, 20).await;
+        assert_eq!(tenant.cluster.get_metrics(2).replica_count, 1);
+        assert_eq!(get_query_count(2) > 0, is_replaced);
+        assert_eq!(get_query_count(1 - owner) == previous_count, is_replaced);
+    }
 }
 
 /// Injects a fault into one reader under load, and then undoes it.
