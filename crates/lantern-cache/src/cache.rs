@@ -22,7 +22,7 @@ use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
     disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
     disk_queue::{DiskQueue, OPERATION_TIMEOUT, ThreadUse},
-    fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
+    fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WARMING_READ_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
     writeback::{WRITEBACK_DELAY, Writeback, write_dirty_pages},
 };
@@ -301,7 +301,18 @@ impl Cache {
                 }
             }
         };
-        let pieces = stream::iter(split_range(object, range));
+        let mut pieces = Vec::from_iter(
+            split_range(object, range).filter(|piece| self.needs_download(object, piece)),
+        );
+        if self.allows_large_reads(priority) {
+            pieces.dedup_by(|next, piece| {
+                let is_joined =
+                    piece.end == next.start && next.end - piece.start <= MAX_WARMING_READ_SIZE;
+                piece.end = if is_joined { next.end } else { piece.end };
+                is_joined
+            });
+        }
+        let pieces = stream::iter(pieces);
         pieces.map(prefetch_piece).buffer_unordered(PREFETCH_CONCURRENCY).try_collect().await
     }
 

@@ -17,6 +17,7 @@ mod plan_store;
 mod planning;
 mod purging;
 mod warming;
+mod warming_window;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
