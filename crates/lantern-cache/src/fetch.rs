@@ -1,8 +1,9 @@
 //! Downloads: ranges are widened and coalesced, and concurrent misses share one GET.
 //!
 //! A download is queued in the classes of those who wait for it, and in none once they have all gone.
+//! It also ends when other downloads have stored its range, as warming does while cache misses wait in a queue.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
@@ -12,9 +13,9 @@ use lantern_scheduler::{
     Class, Counter, InheritedClasses, SharedWork, WorkContext, get_waiting_class,
 };
 use lantern_threshold::Threshold;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
-use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk::PAGE_SIZE};
+use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk::PAGE_SIZE, disk_queue::ThreadUse};
 
 /// Without a disk tier a range cannot be kept, so objects up to this size are downloaded whole.
 pub(crate) const MAX_WHOLE_OBJECT_SIZE: Threshold = Threshold::new(8 << 20, 256..=4096);
@@ -71,6 +72,8 @@ pub(crate) struct DownloadEntry {
     priority: Priority,
     /// Until the GET is sent, `range` may grow.
     is_sent: bool,
+    /// Is notified when the disk tier has got all of `range` from other downloads.
+    range_stored: Arc<Notify>,
 }
 
 /// The downloads of each object, by object id.
@@ -165,7 +168,14 @@ impl Cache {
             let task =
                 self.clone().run_download(object.clone(), download.clone(), priority, sender);
             let task = WorkContext::get_current().attach_to(work.attach_to(task));
-            let entry = DownloadEntry { download, work, range, priority, is_sent: false };
+            let entry = DownloadEntry {
+                download,
+                work,
+                range,
+                priority,
+                is_sent: false,
+                range_stored: Arc::default(),
+            };
             let waiter = entry.add_waiter(class);
             entries.push(entry);
             self.0.runtime.spawn_critical(Pool::Io, task);
@@ -208,14 +218,39 @@ impl Cache {
         range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object.size)
     }
 
-    /// Returns the final range of `download`.
-    fn mark_sent(&self, object: &ObjectHandle, download: &Download) -> Range<u64> {
+    /// Returns the final range of `download`, and its [`DownloadEntry::range_stored`].
+    fn mark_sent(&self, object: &ObjectHandle, download: &Download) -> (Range<u64>, Arc<Notify>) {
         let mut all_downloads = self.0.downloads.lock();
         let mut entries = all_downloads.get_mut(&object.id).into_iter().flatten();
         let entry = entries.find(|entry| entry.download.0.ptr_eq(&download.0));
         let entry = entry.expect("only the task of a download removes its entry");
         entry.is_sent = true;
-        entry.range.clone()
+        (entry.range.clone(), entry.range_stored.clone())
+    }
+
+    /// Returns `range` from the disk tier after `range_stored`. Never returns if that read fails.
+    async fn wait_for_stored_range(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        range_stored: &Notify,
+    ) -> Bytes {
+        range_stored.notified().await;
+        let (cache, object) = (self.clone(), object.clone());
+        let read = move || cache.read_local_range(&object, range, true);
+        match self.0.disk_reads.try_operation(ThreadUse::Exclusive, read).await {
+            Ok(Ok(Some(bytes))) => bytes,
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// Ends the downloads of `object` whose ranges the disk tier has now.
+    fn notify_stored_downloads(&self, object: &ObjectHandle, all_downloads: &Downloads) {
+        let Some((disk, entries)) = self.0.disk.as_ref().zip(all_downloads.get(&object.id)) else {
+            return;
+        };
+        let stored_entries = entries.iter().filter(|entry| disk.contains(object, &entry.range));
+        stored_entries.for_each(|entry| entry.range_stored.notify_one());
     }
 
     async fn run_download(
@@ -235,9 +270,16 @@ impl Cache {
         if priority <= Priority::Checkpoint {
             tokio::time::sleep(COALESCING_DELAY).await;
         }
-        let (range, start_time) = (self.mark_sent(&object, &download), self.0.runtime.now());
-        let mut request = std::pin::pin!(self.get_exact_range(&object, range.clone(), priority));
-        let result = loop {
+        let ((range, range_stored), start_time) =
+            (self.mark_sent(&object, &download), self.0.runtime.now());
+        let mut request = std::pin::pin!(async {
+            tokio::select! {
+                biased;
+                result = self.get_exact_range(&object, range.clone(), priority) => (result, false),
+                bytes = self.wait_for_stored_range(&object, range.clone(), &range_stored) => (Ok(bytes), true),
+            }
+        });
+        let (result, is_stored) = loop {
             if let Ok(result) = tokio::time::timeout(ABANDONMENT_CHECK_INTERVAL, &mut request).await
             {
                 break result;
@@ -252,13 +294,23 @@ impl Cache {
         let duration_ms = self.0.runtime.now().saturating_sub(start_time).as_millis() as u64;
         tracing::trace!(%key, size, ?range, ?priority, duration_ms, "download");
         match result {
+            Ok(bytes) if is_stored => drop(sender.send(Ok((range.start, bytes)))),
+            // Warming waits for the write, or else a disk that is slower than the link would fill the memory.
+            Ok(bytes) if priority == Priority::Warming => {
+                self.store_range(&object, range.start, bytes.clone().into()).await;
+                let _ = sender.send(Ok((range.start, bytes)));
+            }
             Ok(bytes) => {
                 let _ = sender.send(Ok((range.start, bytes.clone())));
                 self.store_range(&object, range.start, bytes.into()).await;
             }
             Err(error) => drop(sender.send(Err(error))),
         }
-        remove_download(&mut self.0.downloads.lock());
+        let mut all_downloads = self.0.downloads.lock();
+        remove_download(&mut all_downloads);
+        if !is_stored {
+            self.notify_stored_downloads(&object, &all_downloads);
+        }
     }
 
     /// Reads `range` from the bucket, and checks that the object has the expected size.

@@ -310,6 +310,23 @@ async fn warming_with_extra_bytes_reads_only_missing_pieces_and_joins_them() {
 }
 
 #[lantern_virtual_time::test]
+async fn queued_misses_need_no_get_once_warming_has_stored_their_ranges() {
+    let fixture = Fixture::new();
+    let (cache, object) = (fixture.open_cache(100 << 20), fixture.store_object("run", 1600));
+    cache.get_bucket().stall_reads(&[lantern_scheduler::Class::Query]);
+    // The last block crosses from one piece of warming into the next.
+    let indexes = [0, 1500, object.ranges.partition_point(|range| range.offset < 4 << 20) - 1];
+    let warm_object = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cache.prefetch_object(&object.handle, Priority::Warming).await.unwrap();
+    };
+    let reads = object.assert_blocks(&cache, &indexes, TRANSIENT);
+    let reads = tokio::time::timeout(Duration::from_secs(5), reads);
+    tokio::join!(reads, warm_object).0.unwrap();
+    assert_eq!(fixture.count_downloads(), 4);
+}
+
+#[lantern_virtual_time::test]
 async fn retained_objects_yield_neither_to_another_object_nor_to_their_own_cached_pages() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(2_200_000);
