@@ -231,12 +231,13 @@ impl Cache {
     /// object and the offset up to which it is retained.
     pub fn retain_prefixes<'a>(&self, prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>) {
         let Some(disk) = &self.0.disk else { return };
-        let mut retained_ends = foldhash::HashMap::default();
-        for (object, end) in prefixes {
-            let retained_end = retained_ends.entry(object.id).or_default();
-            *retained_end = end.next_multiple_of(PAGE_SIZE).max(*retained_end);
-        }
-        disk.set_retained_ends(retained_ends);
+        disk.set_retained_ends(collect_prefix_ends(prefixes));
+    }
+
+    /// Like [`Self::retain_prefixes`], but these are evicted before any of those.
+    pub fn prefer_prefixes<'a>(&self, prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>) {
+        let Some(disk) = &self.0.disk else { return };
+        *disk.preferred_ends.lock() = Arc::new(collect_prefix_ends(prefixes));
     }
 
     /// Caches an object that this process has built, so that it is never downloaded.
@@ -432,6 +433,18 @@ impl Cache {
             tracing::warn!(key = ?object.key, %error, error_count, "cache copy is unusable");
         }
     }
+}
+
+/// Returns the end of the longest of `prefixes` for each object id, rounded up to a page.
+fn collect_prefix_ends<'a>(
+    prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>,
+) -> foldhash::HashMap<u128, u64> {
+    let mut ends = foldhash::HashMap::default();
+    for (object, end) in prefixes {
+        let max_end = ends.entry(object.id).or_default();
+        *max_end = end.next_multiple_of(PAGE_SIZE).max(*max_end);
+    }
+    ends
 }
 
 /// Divides `range` into the pieces that one GET each downloads.

@@ -86,6 +86,8 @@ pub(crate) struct DiskTier {
     /// By object id, the length of the prefix that is evicted last, whether it is read or not. A
     /// standby's copies are not read until a takeover.
     retained_ends: Mutex<Arc<foldhash::HashMap<u128, u64>>>,
+    /// The same for prefixes that are evicted just before the retained ones.
+    pub(crate) preferred_ends: Mutex<Arc<foldhash::HashMap<u128, u64>>>,
     descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
     pending_removals: PendingRemovals,
     /// Is set once the files of earlier processes have been adopted. No file is created before that.
@@ -180,6 +182,7 @@ impl DiskTier {
             usage: Mutex::default(),
             size: AtomicU64::new(0),
             retained_ends: Mutex::default(),
+            preferred_ends: Mutex::default(),
             descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
             pending_removals: PendingRemovals::default(),
             has_adopted_files: AtomicBool::new(false),
@@ -416,8 +419,9 @@ impl DiskTier {
         }
         let mut usage = self.usage.lock();
         let (mut evicted_files, retained_ends) = (Vec::new(), self.retained_ends.lock().clone());
-        // Two passes over the queue evict every file that is neither retained nor newly built, and
-        // a third one the newly built ones.
+        let preferred_ends = self.preferred_ends.lock().clone();
+        // Two passes over the queue evict every file that is not retained, preferred or newly built,
+        // and a third one the preferred and the newly built ones.
         let pass_length = usage.eviction_queue.len();
         let mut remaining_skip_count = 3 * pass_length;
         let is_retained = retained_ends.get(&object.id).is_some_and(|end| range.start < *end);
@@ -432,6 +436,9 @@ impl DiskTier {
             let built_end =
                 file.find_built_index_end(now).filter(|_| remaining_skip_count > pass_length);
             let retained_end = retained_ends.get(&file.object.id).copied().or(built_end);
+            let preferred_end =
+                preferred_ends.get(&file.object.id).filter(|_| remaining_skip_count > pass_length);
+            let retained_end = retained_end.max(preferred_end.copied());
             // Reads of a retained index must not protect the payload behind it.
             if remaining_skip_count > 0
                 && (retained_end.is_some_and(|end| self.truncate_file(file, end).is_ok())

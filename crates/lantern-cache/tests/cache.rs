@@ -327,6 +327,27 @@ async fn queued_misses_need_no_get_once_warming_has_stored_their_ranges() {
 }
 
 #[lantern_virtual_time::test]
+async fn preferred_object_is_evicted_after_others_and_before_a_retained_one() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(350_000);
+    let objects =
+        ["retained", "preferred", "other", "new"].map(|key| fixture.store_object(key, 10));
+    let handles = objects.each_ref().map(|object| &object.handle);
+    let list_cached =
+        || handles.map(|handle| cache.count_missing_bytes(handle, 0..handle.get_size()) == 0);
+    let [retained, preferred, other, new] = handles.map(|handle| (handle, handle.get_size()));
+    cache.retain_prefixes([retained].into_iter());
+    cache.prefer_prefixes([preferred].into_iter());
+    for object in &objects {
+        cache.insert_object(&object.handle, object.content.clone()).await;
+    }
+    assert_eq!(list_cached(), [true, true, false, true]);
+    cache.retain_prefixes([retained, other, new].into_iter());
+    cache.insert_object(handles[2], objects[2].content.clone()).await;
+    assert_eq!(list_cached(), [true, false, true, true]);
+}
+
+#[lantern_virtual_time::test]
 async fn retained_objects_yield_neither_to_another_object_nor_to_their_own_cached_pages() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(2_200_000);

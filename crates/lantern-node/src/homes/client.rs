@@ -2,6 +2,7 @@
 //!
 //! A home downloads a new run about a second after its checkpoint. The owner keeps what it has just
 //! built, so a reader asks the owner for the blocks that it or a home lacks, before it asks the bucket.
+//! After the plan has changed an object's home, the former one is asked first.
 //!
 //! A query waits for all homes that it has asked in one poll. So one task sends those messages, and holds the
 //! replies until the last has arrived. The query is then woken once instead of once for each home.
@@ -19,7 +20,7 @@ use futures::future::join_all;
 use lantern_api::TenantName;
 use lantern_bucket::Priority;
 use lantern_cache::{BlockRange, CacheHomes, ObjectHandle};
-use lantern_cluster::{Channel, Cluster};
+use lantern_cluster::{Channel, Cluster, Plan};
 use lantern_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
@@ -35,6 +36,17 @@ const MAX_DELIVERY_DELAY: Duration = Duration::from_millis(10);
 
 /// A query's larger read of one object is a scan, which must not delay the rows of searches.
 const MAX_QUERY_READ_BYTES: usize = 1 << 20;
+
+/// The former plan is one to two such periods old. A home downloads its share of a tenant in less.
+const PLAN_PERIOD: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+struct RecentPlans {
+    former_plan: Arc<Plan>,
+    /// Replaces `former_plan` at `rotation_time`.
+    next_plan: Arc<Plan>,
+    rotation_time: Duration,
+}
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Home {
@@ -73,11 +85,31 @@ pub(crate) struct HomeClient {
     runtime: Runtime,
     /// The requests of queries that are about to be sent, by the thread whose poll has made them.
     batches: Arc<Mutex<HashMap<ThreadId, BTreeMap<Home, Batch>>>>,
+    plans: Arc<Mutex<RecentPlans>>,
 }
 
 impl HomeClient {
     pub fn new(cluster: Cluster, runtime: Runtime) -> Self {
-        Self { cluster, runtime, batches: Arc::default() }
+        Self { cluster, runtime, batches: Arc::default(), plans: Arc::default() }
+    }
+
+    /// Each read of another node's blocks calls this, which keeps the result recent.
+    fn update_former_plan(&self) -> Arc<Plan> {
+        let (now, mut plans) = (self.runtime.now(), self.plans.lock());
+        if now >= plans.rotation_time {
+            let plan = self.cluster.get_view().plan.clone();
+            plans.former_plan = std::mem::replace(&mut plans.next_plan, plan);
+            plans.rotation_time = now + PLAN_PERIOD;
+        }
+        plans.former_plan.clone()
+    }
+
+    /// Returns the home of the object `key` in `former_plan`, if that is another healthy node.
+    fn find_former_home(&self, former_plan: &Plan, key: &str) -> Option<Home> {
+        let (tenant, view) = (parse_run_tenant(key)?, self.cluster.get_view());
+        let host = former_plan.find_assignment(&tenant)?.choose_cache_home(key, |_| true)?;
+        let peer = view.find_healthy(host).filter(|peer| *peer != self.cluster.get_local())?;
+        Some(Home { tenant, address: peer.address.clone() })
     }
 
     fn find_remote_home(&self, key: &str) -> Option<Home> {
@@ -96,12 +128,16 @@ impl HomeClient {
         Some(Home { tenant, address: peer.address.clone() })
     }
 
-    /// Returns the owner of `tenant`, if this node is one of its readers or holders.
-    fn find_remote_owner(&self, tenant: &TenantName) -> Option<Home> {
+    /// Returns the owner of `tenant`, if this node is one of its readers or holders, or was a reader in
+    /// `former_plan`.
+    fn find_remote_owner(&self, former_plan: &Plan, tenant: &TenantName) -> Option<Home> {
         let (view, local) = (self.cluster.get_view(), self.cluster.get_local());
         let assignment = view.plan.find_assignment(tenant)?;
         let owner = view.find_available(assignment.owner)?;
-        let mut hosts = assignment.iterate_holders().chain(assignment.readers.iter().copied());
+        let former_readers = (former_plan.find_assignment(tenant).into_iter())
+            .flat_map(|assignment| &assignment.readers);
+        let readers = assignment.readers.iter().chain(former_readers).copied();
+        let mut hosts = assignment.iterate_holders().chain(readers);
         (owner != local && hosts.any(|host| host == local.into()))
             .then(|| Home { tenant: tenant.clone(), address: owner.address.clone() })
     }
@@ -122,9 +158,23 @@ impl HomeClient {
     }
 
     async fn send_batch(&self, home: Home, channel: Channel, batch: Batch, replies: &ReplyBuffer) {
-        let misses = self.request_batch(&home, channel, batch, replies).await;
+        let former_plan = self.update_former_plan();
+        let (mut misses, mut former_batches) = (Vec::new(), BTreeMap::<_, Batch>::new());
+        for miss in self.request_batch(&home, channel, batch, replies).await {
+            match self.find_former_home(&former_plan, &miss.0.key).filter(|former| *former != home)
+            {
+                Some(former_home) => former_batches.entry(former_home).or_default().push(miss),
+                None => misses.push(miss),
+            }
+        }
+        let request_former =
+            async |(home, batch)| self.request_batch(&home, channel, batch, replies).await;
+        misses.extend(
+            join_all(former_batches.into_iter().map(request_former)).await.into_iter().flatten(),
+        );
         if !misses.is_empty()
-            && let Some(owner) = self.find_remote_owner(&home.tenant).filter(|owner| *owner != home)
+            && let Some(owner) = self.find_remote_owner(&former_plan, &home.tenant)
+            && owner != home
         {
             self.request_batch(&owner, channel, misses, replies).await;
         }
@@ -175,12 +225,15 @@ impl CacheHomes for HomeClient {
         priority: Priority,
     ) -> oneshot::Receiver<Bytes> {
         let (sender, receiver) = oneshot::channel();
-        let find_owner = || self.find_remote_owner(&parse_run_tenant(object.get_key())?);
+        let key = object.get_key();
         let home = match ranges.first().is_some_and(|range| object.is_payload(range.offset)) {
-            true => self.find_remote_home(object.get_key()).or_else(find_owner),
-            false => self.find_remote_holder(object.get_key()),
+            true => (self.find_remote_home(key))
+                .or_else(|| self.find_former_home(&self.update_former_plan(), key)),
+            false => self.find_remote_holder(key),
         };
-        let Some(home) = home else { return receiver };
+        let find_owner =
+            || self.find_remote_owner(&self.update_former_plan(), &parse_run_tenant(key)?);
+        let Some(home) = home.or_else(find_owner) else { return receiver };
         let request = BlockRequest::new(object, ranges);
         if priority > Priority::Query || request.count_bytes() > MAX_QUERY_READ_BYTES {
             self.spawn_batches(Channel::BulkBlocks, [(home, vec![(request, sender)])].into());

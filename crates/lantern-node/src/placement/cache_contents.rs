@@ -16,6 +16,12 @@ use super::{Placement, checkpoints::Checkpoint};
 const STANDBY_LAG_DIVISOR: u64 = 8;
 const MAX_STANDBY_LAG_BYTES: u64 = 32 << 20;
 
+/// The weights of a merge's outputs. The owner reads its own from the installation on, and so do all nodes
+/// those of a home. A reader keeps its old checkpoint until it has the index, so that can wait.
+const OWNER_OUTPUT_WEIGHT: f64 = 64.0;
+const PAYLOAD_OUTPUT_WEIGHT: f64 = 8.0;
+const READER_OUTPUT_WEIGHT: f64 = 1.0;
+
 /// Why an extent is cached, in the order in which extents get space and are downloaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CacheUse {
@@ -111,6 +117,7 @@ impl Placement {
             None => (is_standby.then_some(CacheUse::StandbyIndex), None),
         };
         let byte_count = checkpoint.count_bytes().iter().sum::<u64>() as f64;
+        let is_open = open.is_some();
         let weight = open.map_or(byte_count, |open| {
             (open.activity.lock().recent_query_count + 1.0) / byte_count
         });
@@ -149,9 +156,10 @@ impl Placement {
                 Some([first, ..]) if *first == host => Some(CacheUse::QueriedIndex),
                 Some(holders) => holders.contains(&host).then_some(CacheUse::SecondShardIndex),
             };
-            for (range, cache_use) in
-                [(index_range.clone(), index_use), (payload_range, payload_use)]
-            {
+            for (range, cache_use, output_weight) in [
+                (index_range.clone(), index_use, READER_OUTPUT_WEIGHT),
+                (payload_range, payload_use, PAYLOAD_OUTPUT_WEIGHT),
+            ] {
                 let cache_use = match index < checkpoint.objects.len() {
                     true => cache_use,
                     false => cache_use
@@ -164,11 +172,12 @@ impl Placement {
                     missing_bytes: self.context.cache.count_missing_bytes(handle, range.clone()),
                     range,
                     cache_use,
-                    weight: match cache_use == CacheUse::SharedPayload
-                        || (is_temporary && planned_home.is_some())
-                    {
-                        true => byte_count,
-                        false => weight,
+                    weight: match cache_use {
+                        CacheUse::MergeOutput if is_open => OWNER_OUTPUT_WEIGHT,
+                        CacheUse::MergeOutput => output_weight,
+                        CacheUse::SharedPayload => byte_count,
+                        _ if is_temporary && planned_home.is_some() => byte_count,
+                        _ => weight,
                     },
                 }));
             }

@@ -16,6 +16,7 @@ mod moves;
 mod plan_store;
 mod planning;
 mod purging;
+mod released_extents;
 mod warming;
 mod warming_window;
 

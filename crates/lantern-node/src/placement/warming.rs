@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::{
     Placement, WarmingStatus,
     cache_contents::{CacheUse, Extent},
+    released_extents::ReleasedExtents,
     warming_window::WarmingWindow,
 };
 
@@ -59,10 +60,11 @@ impl Placement {
         let max_download_bytes =
             MAX_DOWNLOAD_BYTES_PER_CORE * self.context.runtime.get_core_count() as u64;
         let mut window = WarmingWindow::new(max_download_bytes, self.context.options.memory_limit);
+        let mut released_extents = ReleasedExtents::default();
         loop {
             let now = self.context.runtime.now();
             retry_times.retain(|_, time| now < *time);
-            let mut extents = self.compare_cache();
+            let mut extents = self.compare_cache(&mut released_extents);
             // The cache may evict what no role needs, so a role that returns must not wait for it.
             let object_ids =
                 BTreeSet::from_iter(extents.iter().map(|extent| extent.object.get_id()));
@@ -130,7 +132,7 @@ impl Placement {
     }
 
     /// Protects the extents that fit from eviction. Returns them, most urgent first.
-    fn compare_cache(&self) -> Vec<Extent> {
+    fn compare_cache(&self, released_extents: &mut ReleasedExtents) -> Vec<Extent> {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
         self.collect_merge_outputs();
         let mut extents = self.list_extents(&announcements);
@@ -139,6 +141,11 @@ impl Placement {
         let excess = select_extents(&mut extents, max_bytes, |extent| {
             cache.count_missing_bytes(&extent.object, extent.range.clone())
         });
+        let now = self.context.runtime.now();
+        let released = released_extents.select_extents(&extents, max_bytes, now, |extent| {
+            cache.count_missing_bytes(&extent.object, extent.range.clone()) == 0
+        });
+        cache.prefer_prefixes(released.map(|extent| (&extent.object, extent.range.end)));
         cache.retain_prefixes(extents.iter().map(|extent| (&extent.object, extent.range.end)));
 
         let mut missing_bytes = BTreeMap::new();

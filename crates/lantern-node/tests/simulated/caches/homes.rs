@@ -164,6 +164,20 @@ async fn restart_of_all_nodes_and_an_idle_hour_leave_the_homes_warm() {
     }
 }
 
+#[lantern_virtual_time::test]
+async fn former_homes_serve_the_share_of_a_new_home_while_it_is_cold() {
+    let mut tenant = start_tenant_of_three_caches().await;
+    for _ in 0..10 {
+        tenant.run_queries(1).await;
+        sleep_seconds(5).await;
+    }
+    tenant.cluster.stalled_read_classes = &[Class::Warming];
+    tenant.cluster.start_nodes([HOST_COUNT]).await;
+    sleep_seconds(8).await;
+    assert!(tenant.cluster.get_metrics(HOST_COUNT).cold_bytes > 0);
+    assert_eq!(tenant.count_query_misses(50).await, 0);
+}
+
 /// Injects a fault into one home. Queries must use the bucket, and not wait long for the home.
 async fn check_home_fault(inject_fault: impl Fn(&LargeTenant, usize)) -> LargeTenant {
     let tenant = LargeTenant::start(16, 10_000_000).await;

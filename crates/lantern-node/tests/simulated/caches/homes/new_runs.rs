@@ -47,6 +47,34 @@ async fn reader_gets_the_rows_of_a_new_checkpoint_from_the_owner_until_their_hom
 }
 
 #[lantern_virtual_time::test]
+async fn reader_gets_the_index_blocks_that_it_has_lost_from_the_owner() {
+    let tenant = LargeTenant::start(48, 40_000_000).await;
+    let cluster = &tenant.cluster;
+    cluster.get_node(OWNER).process.set_poll_time(Duration::from_millis(1));
+    let send_queries = async |query: serde_json::Value| {
+        let request = json!({"queries": [query], "min_position": 0});
+        for reply in
+            join_all((0..4).map(|_| cluster.send_request(OWNER, TENANT, Query, &request))).await
+        {
+            assert_eq!(reply.unwrap().status, 200);
+        }
+    };
+    send_queries(json!({"type": "count"})).await;
+    sleep_seconds(3).await;
+    let reader =
+        (1..HOST_COUNT).find(|index| cluster.get_metrics(*index).replica_count > 0).unwrap();
+    for path in tenant.list_cache_files(reader) {
+        std::fs::File::create(path).unwrap();
+    }
+    let before = cluster.get_metrics(reader);
+    send_queries(json!({"type": "count", "filter": {"padding": "absent"}})).await;
+    let after = cluster.get_metrics(reader);
+    assert!(after.reader_queries_total > before.reader_queries_total);
+    assert!(after.cache.disk_error_count > 0);
+    assert_eq!(after.cache.miss_count, before.cache.miss_count);
+}
+
+#[lantern_virtual_time::test]
 async fn homes_download_the_output_of_a_merge_while_it_runs() {
     let directory = tempfile::tempdir().unwrap();
     let options = NodeOptions {
