@@ -20,7 +20,9 @@ use parking_lot::Mutex;
 
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
-    disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
+    disk::{
+        DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, compute_file_charge, read_free_bytes,
+    },
     disk_queue::{DiskQueue, OPERATION_TIMEOUT, ThreadUse},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WARMING_READ_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
@@ -225,6 +227,16 @@ impl Cache {
         }
         let pieces = split_range(object, range).filter(|piece| self.needs_download(object, piece));
         pieces.map(|piece| piece.end - piece.start).sum()
+    }
+
+    /// Returns the space that retaining `range` takes, in addition to that of the bytes before it. The
+    /// index of a small object takes a whole page, which can be many times its length.
+    pub fn count_space_bytes(&self, object: &ObjectHandle, range: &Range<u64>) -> u64 {
+        let get_prefix_bytes = |end: u64| match end > 0 && self.0.disk.is_some() {
+            true => compute_file_charge(object, end.next_multiple_of(PAGE_SIZE)),
+            false => end,
+        };
+        get_prefix_bytes(range.end) - get_prefix_bytes(range.start)
     }
 
     /// Has the disk tier evict everything else first, until the next call. Each of `prefixes` is an

@@ -111,7 +111,7 @@ impl Usage {
 
 /// Returns the charge of a file with `byte_count` bytes of `object`. Until the file is complete, the
 /// object's id at its end may take a block of its own.
-fn compute_file_charge(object: &ObjectHandle, byte_count: u64) -> u64 {
+pub(crate) fn compute_file_charge(object: &ObjectHandle, byte_count: u64) -> u64 {
     (byte_count + ALLOCATION_UNIT).min(object.size).next_multiple_of(ALLOCATION_UNIT)
 }
 

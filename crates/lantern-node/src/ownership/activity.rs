@@ -24,6 +24,9 @@ const MIN_QUERY_COUNT: f64 = 1.25;
 /// It stays so for this long after a query. This is also the time constant of the query count.
 pub(crate) const QUERY_RETENTION: Duration = Duration::from_secs(300);
 
+/// A tenant's queries have paused if none has come for as long as they had lasted, plus this time.
+const MIN_QUERY_PAUSE: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Default)]
 pub(crate) struct Activity {
     /// Whether it is queried often enough to be worth caching.
@@ -31,6 +34,8 @@ pub(crate) struct Activity {
     pub recent_query_count: f64,
     /// When the latest query ended.
     pub last_query_time: Option<Duration>,
+    /// The time of the first sample with a query.
+    first_query_time: Option<Duration>,
     /// In commits of one chunk a second.
     load: f64,
     /// The rates of the latest sample alone, with the requests that have yet to succeed.
@@ -76,6 +81,14 @@ impl Activity {
         activity.load
     }
 
+    /// Returns whether the queries look like one visit that has ended. `recent_query_count` cannot tell
+    /// that from a low, steady rate.
+    pub fn have_queries_paused(&self, now: Duration) -> bool {
+        self.first_query_time.zip(self.last_query_time).is_some_and(|(first_time, last_time)| {
+            now > last_time + last_time.saturating_sub(first_time) + MIN_QUERY_PAUSE
+        })
+    }
+
     pub fn add_sample(&mut self, statistics: &TenantStatistics, now: Duration) {
         let (totals, seconds) =
             (get_totals(statistics), now.saturating_sub(self.sample_time).as_secs_f64());
@@ -95,6 +108,7 @@ impl Activity {
         self.recent_query_count *= (-seconds / QUERY_RETENTION.as_secs_f64()).exp();
         self.recent_query_count += (totals[2] - self.totals[2]) as f64;
         if query_rate > 0.0 {
+            self.first_query_time.get_or_insert(now);
             let min_query_count =
                 (statistics.run_bytes as f64 / BYTES_PER_QUERY).max(MIN_QUERY_COUNT);
             self.has_queries |= self.recent_query_count > min_query_count;

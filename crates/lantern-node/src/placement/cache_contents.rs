@@ -37,6 +37,10 @@ pub(super) enum CacheUse {
     /// [`Self::TemporaryPayload`] while several hosts are absent. Their queries together would exceed
     /// the bucket's read limit, which is worse than a cold takeover after a further failure.
     ReassignedPayload,
+    /// Of an owned tenant whose queries have paused. Many short visits would otherwise displace the
+    /// payload of the tenants that are queried all the time.
+    PausedIndex,
+    PausedPayload,
     /// Of a tenant that is about to move here.
     Announced,
     /// Queries will read it when its merge ends.
@@ -108,7 +112,13 @@ impl Placement {
         let is_standby = assignment.is_some_and(|assignment| assignment.standby == Some(host));
         let is_reader = assignment.is_some_and(|assignment| assignment.readers.contains(&host));
         let is_planned_owner = assignment.is_none_or(|assignment| assignment.planned_owner == host);
+        let is_paused = open.as_ref().is_some_and(|open| {
+            open.activity.lock().have_queries_paused(self.context.runtime.now())
+                && assignment
+                    .is_none_or(|roles| roles.cache_homes.is_empty() && roles.shards.is_empty())
+        });
         let (index_use, payload_use) = match open {
+            Some(_) if is_paused => (Some(CacheUse::PausedIndex), Some(CacheUse::PausedPayload)),
             Some(_) => (Some(CacheUse::QueriedIndex), Some(CacheUse::OwnedPayload)),
             None if is_reader => (Some(CacheUse::QueriedIndex), Some(CacheUse::SharedPayload)),
             None if announcement.is_some() || is_planned_owner => {

@@ -138,7 +138,8 @@ impl Placement {
         let mut extents = self.list_extents(&announcements);
         cache.get_bucket().set_cold_tenants(list_cold_tenants(&extents));
         let max_bytes = cache.get_capacity() / 100 * MAX_FILL_PERCENT;
-        let excess = select_extents(&mut extents, max_bytes, |extent| {
+        let count_space = |extent: &Extent| cache.count_space_bytes(&extent.object, &extent.range);
+        let excess = select_extents(&mut extents, max_bytes, count_space, |extent| {
             cache.count_missing_bytes(&extent.object, extent.range.clone())
         });
         let now = self.context.runtime.now();
@@ -191,12 +192,14 @@ fn list_cold_tenants(extents: &[Extent]) -> BTreeSet<TenantKey> {
 }
 
 /// Keeps the most valuable `extents` that fit into `free_bytes`, in that order. Returns the others.
+/// `count_space` returns the bytes of the cache that one takes.
 ///
 /// Only warming fills a cache home, so shared payload that does not fit is cached in part.
 /// `count_missing_bytes` returns the `missing_bytes` of such a part.
 fn select_extents(
     extents: &mut Vec<Extent>,
     mut free_bytes: u64,
+    count_space: impl Fn(&Extent) -> u64,
     count_missing_bytes: impl Fn(&Extent) -> u64,
 ) -> Vec<Extent> {
     extents.sort_by_cached_key(|extent| {
@@ -209,7 +212,7 @@ fn select_extents(
     while let Some(extent) = candidates.next() {
         let is_last_shared = extent.cache_use == CacheUse::SharedPayload
             && candidates.peek().is_none_or(|next| next.cache_use != extent.cache_use);
-        match free_bytes.checked_sub(extent.range.end - extent.range.start) {
+        match free_bytes.checked_sub(count_space(&extent)) {
             Some(remaining_bytes) => {
                 free_bytes = remaining_bytes;
                 extents.push(extent);
@@ -253,6 +256,10 @@ mod tests {
     use super::*;
     use crate::placement::cache_contents::CacheUse::*;
 
+    fn get_length(extent: &Extent) -> u64 {
+        extent.range.end - extent.range.start
+    }
+
     #[test]
     fn space_goes_to_indexes_then_to_the_most_queried_payload_and_last_to_standbys() {
         let create_extent = |(key, cache_use, weight, missing_bytes)| Extent {
@@ -273,7 +280,7 @@ mod tests {
             ]
             .map(create_extent),
         );
-        select_extents(&mut extents, 35, |_| unreachable!());
+        select_extents(&mut extents, 35, get_length, |_| unreachable!());
         let keys: Vec<_> = extents.iter().map(|extent| extent.object.get_key()).collect();
         assert_eq!(keys, ["owner index", "much busier payload", "cached payload"]);
     }
@@ -296,8 +303,9 @@ mod tests {
             ]
             .map(create_extent),
         );
-        let excess =
-            select_extents(&mut extents, 10 << 20, |extent| extent.range.end - extent.range.start);
+        let excess = select_extents(&mut extents, 10 << 20, get_length, |extent| {
+            extent.range.end - extent.range.start
+        });
         let list_parts = |extents: &[Extent]| {
             Vec::from_iter(
                 extents.iter().map(|extent| (extent.range.clone(), extent.missing_bytes)),

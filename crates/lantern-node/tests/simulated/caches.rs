@@ -5,6 +5,7 @@ mod homes;
 mod known_issues_neighbours;
 mod shards;
 mod standbys;
+mod visits;
 
 use std::time::Duration;
 
