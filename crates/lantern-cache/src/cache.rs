@@ -131,7 +131,7 @@ impl Cache {
             disk_writes: DiskQueue::new(&runtime),
             runtime,
             downloads: Mutex::default(),
-            memory: MemoryTier::new(options.memory_limit, disk.is_some()).into(),
+            memory: MemoryTier::new(options.memory_limit).into(),
             disk,
             homes: OnceLock::new(),
             remote_objects: Mutex::default(),

@@ -45,7 +45,7 @@ pub(crate) struct MemoryTier {
 }
 
 impl MemoryTier {
-    pub(crate) fn new(limit: u64, has_disk: bool) -> Self {
+    pub(crate) fn new(limit: u64) -> Self {
         let shard_count = 1 << (limit / MIN_SHARD_SIZE).clamp(1, 64).ilog2();
         let shards = (0..shard_count).map(|_| Shard::new(limit / shard_count).into()).collect();
         let recent_read_count =
@@ -54,7 +54,7 @@ impl MemoryTier {
             shards,
             min_limit: limit,
             limit: limit.into(),
-            resident: ResidentPool::new(limit, has_disk),
+            resident: ResidentPool::new(limit),
             reserved_size: Mutex::new(0),
             hit_count: AtomicU64::new(0),
             next_derived_namespace: AtomicU64::new(0),

@@ -8,10 +8,9 @@
 //! A table is filled slot by slot, and allocates nothing before its first value. It is freed with
 //! its owner, so a replaced or erased run leaves nothing behind.
 //!
-//! All tables of a cache share its memory limit with the blocks, and may take eleven twelfths of it, or five
-//! sixths if there is no disk tier. Beyond that they are evicted slot by slot with the CLOCK algorithm: a hand
-//! visits the slots of all tables in turn, and frees a value once it has passed it [`Retention`] times without
-//! a read.
+//! All tables of a cache share its memory limit with the blocks, and may take five sixths of it.
+//! Beyond that they are evicted slot by slot with the CLOCK algorithm: a hand visits the slots of all
+//! tables in turn, and frees a value once it has passed it [`Retention`] times without a read.
 //!
 //! If queries read more values than fit, each miss would insert one value and evict another, which costs a
 //! third as much as the miss. [`ResidentTable::record_miss`] tells which values are read often enough.
@@ -241,29 +240,21 @@ impl Clock {
 
 /// The memory of all tables of one cache.
 pub(crate) struct ResidentPool {
-    /// The blocks keep the memory limit divided by this number.
-    block_share_divisor: u64,
     limit: AtomicU64,
     size: AtomicU64,
     clock: Mutex<Clock>,
 }
 
 impl ResidentPool {
-    /// Without a disk tier, the blocks need a larger share, for rows and whole objects.
-    pub fn new(memory_limit: u64, has_disk: bool) -> Self {
-        let block_share_divisor = if has_disk { 12 } else { 6 };
-        let pool =
-            Self { block_share_divisor, limit: 0.into(), size: 0.into(), clock: Mutex::default() };
+    pub fn new(memory_limit: u64) -> Self {
+        let pool = Self { limit: 0.into(), size: 0.into(), clock: Mutex::default() };
         pool.set_memory_limit(memory_limit);
         pool
     }
 
     /// Gives the tables their share of `memory_limit`, and evicts what exceeds that.
     pub fn set_memory_limit(&self, memory_limit: u64) {
-        self.limit.store(
-            memory_limit / self.block_share_divisor * (self.block_share_divisor - 1),
-            Relaxed,
-        );
+        self.limit.store(memory_limit / 6 * 5, Relaxed);
         self.evict_values();
     }
 

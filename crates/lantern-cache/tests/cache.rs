@@ -464,7 +464,7 @@ async fn payload_from_the_page_cache_leaves_the_memory_to_full_tables() {
     let table = ResidentTable::new(5000, Retention::Short);
     (0..5000).for_each(|index| table.insert(&cache, index, (), 1000));
     let percent = 100 * cache.get_metrics().memory_bytes / cache.get_memory_limit();
-    assert_eq!(percent, 91);
+    assert_eq!(percent, 83);
     let read_twice = async || {
         object.assert_blocks(&cache, &[0, 1], RETAINED).await;
         object.assert_blocks(&cache, &[0, 1], RETAINED).await;
