@@ -35,7 +35,7 @@ pub use key_lookups::{KeyLookups, ReplayKind};
 pub use marks_base::MarksBase;
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
-pub use read::{NeighborScan, RowBatchReader, RowLocation};
+pub use read::{NeighborScan, RowBatchReader, RowLocation, locate_rows_in_parts};
 pub use shard_state::{SentValues, ShardCache, ShardEncoder, ShardState};
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{

@@ -27,7 +27,7 @@ pub struct RowLocation {
 impl Snapshot {
     /// Returns the location of the live row with each of `ids`, reading only key tables.
     pub async fn locate_rows(&self, ids: &[&str]) -> Result<Vec<Option<RowLocation>>, RunError> {
-        locate_rows(self.load_parts().await?, ids, FilterUse::Inline).await
+        locate_rows_in_parts(self.load_parts().await?, ids).await
     }
 
     /// Returns the row at each of `locations` in one round trip, without dropped fields and with
@@ -107,6 +107,14 @@ impl Snapshot {
     pub async fn prefetch_edge_directories(&self, direction: Direction) -> Result<(), RunError> {
         self.0.parts.prefetch_edge_directories(direction).await
     }
+}
+
+/// Like [`Snapshot::locate_rows`], but only in `parts`, to which each `part_index` refers.
+pub async fn locate_rows_in_parts(
+    parts: &[Part],
+    ids: &[&str],
+) -> Result<Vec<Option<RowLocation>>, RunError> {
+    locate_rows(parts, ids, FilterUse::Inline).await
 }
 
 async fn locate_rows(

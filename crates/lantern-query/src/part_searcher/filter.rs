@@ -11,7 +11,7 @@ use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{ValueSets, find_rows, find_rows_with_vector};
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
 use lantern_scheduler::{MemoryAccount, yield_after_steps, yield_if_due};
-use lantern_snapshot::{Part, RowLocation};
+use lantern_snapshot::{Part, RowLocation, locate_rows_in_parts};
 use lantern_threshold::{Threshold, record_steps};
 use serde_json::Value;
 
@@ -118,11 +118,8 @@ pub(super) fn evaluate_filter<'a: 'c, 'c>(
                 let mut rows = create_empty()?;
                 for batch in ids.chunks(ID_BATCH_SIZE.get_limit_for(ids.len())) {
                     yield_if_due().await;
-                    let locations = scope.searcher.snapshot.locate_rows(batch).await?;
-                    locations
-                        .into_iter()
-                        .flatten()
-                        .for_each(|location| scope.insert_row(&mut rows, location));
+                    let locations = locate_rows_in_parts(scope.parts, batch).await?;
+                    locations.into_iter().flatten().for_each(|location| rows.set(location, true));
                 }
                 Ok(rows)
             }

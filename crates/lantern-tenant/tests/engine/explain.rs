@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::json;
 
 use crate::support::{Owner, remove_nulls, upsert};
@@ -129,4 +130,26 @@ async fn cached_document_frequency_counts_neither_hidden_nor_deleted_rows() {
         scores[0] < scores[1],
         "a deletion makes the term rarer, but the scores are {scores:?}"
     );
+}
+
+#[lantern_virtual_time::test]
+async fn filter_on_ids_searches_each_run_once_if_the_parts_form_several_groups() {
+    let owner = Owner::create().await;
+    for prefix in ["a", "b"] {
+        let create_row = |index| upsert(&format!("{prefix}{index}"), json!({}));
+        owner.commit(Vec::from_iter((0..200).map(create_row)).into()).await;
+        owner.tenant.checkpoint().await.unwrap();
+    }
+    let count_blocks = async || {
+        let count = json!({"type": "count", "filter": {"$id": {"$in": ["a7", "b7"]}}});
+        let response = owner.query(json!({"explain": true, "queries": [count]})).await.unwrap();
+        let counts = response.explain.unwrap().counts.unwrap();
+        assert_eq!((response.results[0].count, counts.runs_read), (Some(2), 2));
+        counts.cache_hits + counts.cache_misses
+    };
+    count_blocks().await;
+    let single_group_count = count_blocks().await;
+    // A group then has at most 256 rows.
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    assert_eq!(count_blocks().await, single_group_count);
 }
