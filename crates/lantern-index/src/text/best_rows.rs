@@ -46,9 +46,9 @@ impl BestRows {
     /// Raises the threshold to a score that `limit` rows of the run very probably reach, if the rows so
     /// far are a random `fraction` of them.
     pub fn predict_threshold(&mut self, fraction: f64) {
-        // The number of final rows among those so far is below `rank` with a probability of over 99.5%.
+        // In one run of about 1,400, some prediction has `rank` final rows before it and is too high.
         let mean = self.limit as f64 * fraction;
-        let rank = (mean + 2.5 * (mean * (1.0 - fraction)).sqrt()) as usize + 3;
+        let rank = (mean + 3.5 * (mean * (1.0 - fraction)).sqrt()) as usize + 3;
         if rank < self.limit && rank <= self.rows.len() {
             let score = self.select_row(rank).score;
             if score > self.threshold {

@@ -126,7 +126,8 @@ impl<'a> BitmapSearch<'a> {
                 }
                 let clauses = start_window(&mut clauses[..*clause_count], &window);
                 let threshold = best_rows.get_threshold();
-                if clauses.iter().map(|clause| clause.get_bound()).sum::<f64>() < threshold {
+                let total_bound: f64 = clauses.iter().map(|clause| clause.get_bound()).sum();
+                if total_bound < threshold {
                     return Ok(());
                 }
                 for clause in clauses.iter_mut() {
@@ -136,6 +137,10 @@ impl<'a> BitmapSearch<'a> {
                 find_reaching_rows(clauses, threshold, &mut matches.0[..line_count]);
                 for clause in clauses.iter().take_while(|clause| clause.get_bound() >= threshold) {
                     clause.add_reaching_postings(&window, threshold, matches)?;
+                }
+                for clause in clauses.iter() {
+                    let min_score = threshold - (total_bound - clause.get_bound());
+                    clause.retain_reaching_postings(&window, min_score, allowed_words, matches)?;
                 }
                 let words = &mut matches.get_words_mut()[..allowed_words.len()];
                 score_matches(clauses, words, allowed_words, window.start, candidates, best_rows);

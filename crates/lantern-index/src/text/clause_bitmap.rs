@@ -18,10 +18,13 @@ pub(super) const LINE_WORD_COUNT: usize = 8;
 /// The candidates that are scored together, so that the cache misses for their lengths overlap.
 pub(super) const MAX_CANDIDATE_COUNT: usize = 256;
 
-/// The words of one cache line.
+/// Scoring this many candidates takes about as long as selecting the postings of a block by frequency.
+const CANDIDATES_PER_DECODED_BLOCK: usize = 8;
+
+/// The words that one AVX-512 instruction combines.
 pub(super) type Line = [u64; LINE_WORD_COUNT];
 
-#[repr(align(64))]
+/// It is not aligned to a cache line, because such an allocation would bypass the cache of the thread.
 pub(super) struct WindowBitmap(pub [Line; WINDOW_WORD_COUNT / LINE_WORD_COUNT]);
 
 impl WindowBitmap {
@@ -132,6 +135,8 @@ pub(super) struct ClauseBitmap<'a> {
     lengths: &'a RowLengths,
     /// At least the score of every posting in the window; `None` if there is none.
     pub bound: Option<f64>,
+    /// It holds for all blocks that overlap the window.
+    block_bound: BlockBound,
     words: WindowBitmap,
     /// For each word, the little-endian index of its first posting, counted from the start of `list`.
     ranks: [[u8; 2]; WINDOW_WORD_COUNT],
@@ -189,6 +194,7 @@ impl<'a> ClauseBitmap<'a> {
             scorer,
             lengths: postings.lengths,
             bound: None,
+            block_bound: BlockBound::UNLIMITED,
             words: WindowBitmap::new(),
             ranks: [[0; 2]; WINDOW_WORD_COUNT],
             ranked_word_count: 0,
@@ -238,6 +244,7 @@ impl<'a> ClauseBitmap<'a> {
             let block = BlockBound { max_frequency, ..BlockBound::UNLIMITED };
             bound = Some(bound.map_or(block, |bound| bound.widen(block)));
         }
+        self.block_bound = bound.unwrap_or(BlockBound::UNLIMITED);
         self.bound = bound.map(|bound| self.scorer.compute_rounded_bound(bound));
     }
 
@@ -295,6 +302,34 @@ impl<'a> ClauseBitmap<'a> {
                 return Ok(());
             }
         }
+    }
+
+    /// If only a repeated term reaches `min_score` and `matches` has many rows in `allowed_words`,
+    /// this removes rows of the loaded `window` in which the clause scores less.
+    #[inline(always)]
+    pub fn retain_reaching_postings(
+        &self,
+        window: &Range<u32>,
+        min_score: f64,
+        allowed_words: &[usize],
+        matches: &mut WindowBitmap,
+    ) -> Result<(), DecodeError> {
+        if min_score <= 0.0
+            || self.scorer.compute_min_frequency(self.block_bound, min_score) < Some(2)
+        {
+            return Ok(());
+        }
+        let words = matches.get_words_mut();
+        let mut row_count = 0;
+        for (&word, &allowed) in words.iter().zip(allowed_words) {
+            row_count += (word & allowed as u64).count_ones() as usize;
+        }
+        if row_count > CANDIDATES_PER_DECODED_BLOCK * (self.blocks.len() + 1) {
+            let mut rows = WindowBitmap::new();
+            self.add_reaching_postings(window, min_score, &mut rows)?;
+            words.iter_mut().zip(rows.0.as_flattened()).for_each(|(word, mask)| *word &= mask);
+        }
+        Ok(())
     }
 
     /// Adds to `matches` a superset of the rows of the loaded `window` in which this clause alone

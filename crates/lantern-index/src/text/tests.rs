@@ -221,6 +221,30 @@ fn disjunctions_equal_scoring_every_row_in_any_order_of_rows_and_instruction_set
     }
 }
 
+/// With equal lengths and common terms, only rows that repeat a term reach the threshold.
+#[test]
+fn common_terms_in_rows_of_one_length_equal_scoring_every_row() {
+    let mut random = StdRng::seed_from_u64(4);
+    let generate_row = |_| {
+        let words = (0..12).map(|_| format!("w{} ", random.random_range(0..25)));
+        get_analyzer().analyze(&String::from_iter(words))
+    };
+    let rows = Vec::from_iter((0..50_000).map(generate_row));
+    let (blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
+    let allowed = FixedBitSet::from_iter((0..rows.len()).filter(|ordinal| ordinal % 5 > 0));
+    for (text, limit) in [("w1 w2", 10), ("w3 w4", 100), ("w5 w5 w6", 100), ("w7 w8 w9", 3)] {
+        let query = ParsedQuery::new(text, &[(get_analyzer(), 1.0)], MatchMode::Any);
+        let scorer = create_scorer(&query, &rows);
+        let score_row = |ordinal: usize| {
+            let score = scorer.score_terms(&[Some(&rows[ordinal])])?;
+            Some(ScoredRow { ordinal: ordinal as u32, score })
+        };
+        let expected = sort_rows(allowed.ones().filter_map(score_row).collect());
+        let actual = search_blocks(&scorer, &blocks, &lengths, &allowed, limit).unwrap();
+        assert_eq!(actual, expected[..limit], "query {text:?}");
+    }
+}
+
 #[test]
 fn score_follows_the_bm25_formula() {
     let rows = ["fox fox owl", "owl", "elm oak"].map(|text| get_analyzer().analyze(text));
