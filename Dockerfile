@@ -3,8 +3,6 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY tools tools
-# See .cargo/config.toml.
-ENV CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUSTFLAGS="-Crelro-level=partial -Clink-arg=-Wl,-z,now"
 RUN cargo build --locked --release --no-default-features && mkdir /cache
 
 FROM gcr.io/distroless/cc-debian12:nonroot

@@ -1,4 +1,4 @@
-# The linker places hot functions together, and calls are direct
+# Ordering hot functions and calling them directly gains too little
 
 ## Problem
 
@@ -20,9 +20,9 @@ The figures are µs of the whole node for each commit, before and after. The fir
 | A symbol ordering file, by sample count | 274 / 264; 272 / 263; 276 / 263 | Not kept. Its names have hashes, which change with the version, the profile and the dependencies |
 | A linker script with those names, sorted | 275 / 267; 241 / 233 | The same |
 | Wildcards for the hashes, if they add at most 16 KiB that never ran; 7.1 MB | 283 / 284; 258 / 258; 276 / 272 | Not kept |
-| **The same with at most 2 KiB, and at least 4 samples; 4.0 MB** | 264 / 254; 265 / 261; 261 / 255 | **Kept:** 1.5 to 4% |
+| **The same with at most 2 KiB, and at least 4 samples; 4.0 MB** | 264 / 254; 265 / 261; 261 / 255 | 1.5 to 4%. Commit `ed2e13b2` has it |
 | Direct calls, by patching the executable | 276 / 271; 272 / 265; 271 / 267 | An experiment |
-| **Direct calls, by `-C relro-level=partial`** in the workspace's crates only | 276 / 273; 281 / 274; 242 / 239 | **Kept** for all crates: 1 to 2.5% |
+| **Direct calls, by `-C relro-level=partial`** in the workspace's crates only | 276 / 273; 281 / 274; 242 / 239 | 1 to 2.5%. Commit `273abd25` has it for all crates |
 | The hot code and the constants in 2 MiB pages, on top of both | 273 / 272; 258 / 251 | Not kept |
 
 With both, and the handler's changes in the other entry, the node took 239 / 226, 265 / 255 and 274 / 263 µs, and its I/O threads 140 / 133, 161 / 153 and 170 / 161. Commit p99 was 102 / 101, 105 / 109 and 103 / 103 ms.
@@ -37,11 +37,10 @@ The script and the handler's changes were also timed over HTTP/1.1, on the I/O t
 I guessed that a wildcard costs nothing. But it matches every instance of a generic function, and those that never run separate the others again. So over a quarter of the hot functions, such as the `poll` of
 Tokio's wrappers, are not placed.
 
-## Maintenance
+## Decision
 
-`crates/lantern/hot-functions.ld` is generated by `scripts/order-functions.py`, and applies to release builds for `x86_64-unknown-linux-gnu` with the default linker. A renamed function only loses its position.
-Regenerate it before a release, from a profile of that build.
+Neither is in the build. The linker script is a generated file of 259 KB that needs a new profile for each release, and a build script that guesses the linker. The flags would stand in three files,
+because `RUSTFLAGS` replaces Cargo's configuration. Neither gain was confirmed with LTO, and the build with profile-guided optimization already lays the code out.
 
 `rustc` avoids the procedure linkage table only under full RELRO, and its own switch for that is unstable. With partial RELRO it emits plain calls, which the linker binds directly. `-z now` then
-restores full RELRO: the executable still has `BIND_NOW`, and `.got.plt` in its read-only segment. The flags are in `.cargo/config.toml`, the `Dockerfile` and `scripts/build-optimized.sh`.
-`cargo install --git` does not read that configuration, and the variable `RUSTFLAGS` replaces it.
+restores full RELRO.

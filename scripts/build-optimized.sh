@@ -21,12 +21,8 @@ executable=$CARGO_TARGET_DIR/$target/release/lantern
 work_directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$work_directory"' EXIT
 
-# RUSTFLAGS replaces the flags in .cargo/config.toml, which explains these.
-link_flags=
-if [ "$target" = x86_64-unknown-linux-gnu ]; then link_flags="-Crelro-level=partial -Clink-arg=-Wl,-z,now"; fi
-
 # With --target, build scripts and macros are compiled without the flag.
-build_release() { RUSTFLAGS="$1 $link_flags" cargo build --locked --release --target "$target" --bin lantern; }
+build_release() { RUSTFLAGS=$1 cargo build --locked --release --target "$target" --bin lantern; }
 run_workload() { LLVM_PROFILE_FILE=/dev/null "$executable" bench "$@" --url "$urls" --skip-audit; }
 
 build_release -Cprofile-generate
