@@ -8,3 +8,5 @@ the results outside the group. The seed shrinks groups to a few rows and leaves 
 **Fix.** A group searches only its own parts. The other filters already did.
 
 **Test.** `filter_on_ids_searches_each_run_once_if_the_parts_form_several_groups` read four blocks instead of two.
+
+With only this fix, the seed passes in 24 s and has the same checkpoints. It is still slow because its tenant takes 1,600 commits without a checkpoint, and the shrunk size of a memory part keeps them from being merged.
