@@ -43,6 +43,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Handling a segment's commits together](commit-groups.md)
 - [Holding the default bill](default-bill.md)
 - [A request is as old as the last time that its socket was empty](arrival-times.md)
+- [Commits are not deferred until their segment is due](deferred-commits.md)
 
 ## Storage engine
 
@@ -61,6 +62,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Overlapping the checkpoints of a bulk load](overlapped-checkpoints.md)
 - [f16 vectors](f16-vectors.md)
 - [What of history stands above the engine](tenant-layers.md)
+- [The CPU time of applies, analysis and builds](cpu-time-after-a-commit.md)
+- [The CPU time of a query's reads from the caches](cache-read-cpu.md)
 
 ## Indexes and queries
 
@@ -94,6 +97,9 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The slowest queries at full size](query-tail.md)
 - [A search skips only the lists that a proof excludes](list-bounds.md)
 - [Exact first rows of a hybrid search, and one scan for a vector search](exact-fused-ranks.md)
+- [A hybrid search scans only as far as its first ten rows need](fused-rank-targets.md)
+- [A screen of 64 or 128 bits for distant vector lists](angle-screen.md)
+- [BM25 with a predicted threshold, and the lookups of filters and graph steps](predicted-text-threshold.md)
 
 ## Cluster and placement
 
@@ -118,6 +124,10 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A draining node keeps answering queries](rolling-restart-at-full-size.md)
 - [Sessions on the holders of shards](shard-sessions.md)
 - [Judging a partly failed node](stalls-and-witnesses.md)
+- [A cold node warms as fast as its machine allows](warming-window.md)
+- [Queries stay off the bucket while roles and runs change](warm-role-changes.md)
+- [Short visits evicted steadily queried tenants](short-visits.md)
+- [The owner refuses no query that its readers have the cores for](readers-before-refusals.md)
 
 ## Scheduling and overload
 
@@ -197,6 +207,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A release build is timed by the clock](build-wall-time.md)
 - [Profile-guided optimization is a separate build](profile-guided-optimization.md)
 - [Measurements of earlier builds](earlier-measurements.md)
+- [Ordering hot functions and calling them directly gains too little](code-layout.md)
+- [`customer` at full size after the work on speed](customer-after-the-speed-work.md)
 
 ## Testing and reviews
 

@@ -65,7 +65,7 @@ Open leads:
 - A repeated unpin by position may remove another caller's newer pin. It comes from reading the code.
 - On MinIO, a redaction may recreate a trimmed segment. It comes from reading the code too.
 - Of about 7,200 new simulation seeds from 2000000, three fail, and 1,400 with `--history` from 3000000 pass. Seeds 2004225 and 2004938 have no commit for 10.4 and 10.7 s after one node's downloads are limited to under 2 kB.
-  Seed 2003039 exceeds its 120 s of real time, where a seed usually takes under one. It keeps advancing, and its stack samples are in the filter evaluation of a search.
+  Seed 2003039 exceeds its 120 s of real time, where a seed usually takes under one. Its cause, [a quadratic filter on ids](bugs/id-filter-searched-every-run-for-each-group.md), is fixed.
 - One stall of 13 s did not recur in seven repeats.
 - `restart_on_empty_disks_meets_the_bound_at_the_read_limit` exceeds 10 s with 1 to 3 of 24 other seeds, where two earlier builds had none. The cause is unknown.
 - The grid of takeovers on slow links took 10.6 and 10.9 s with two of six other seeds.
