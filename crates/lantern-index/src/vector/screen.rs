@@ -91,9 +91,6 @@ impl Screen {
     pub(super) fn for_cosine(min_cosine: f32, confidence: Confidence) -> Option<Self> {
         static SCREENS: [[OnceLock<Screen>; COSINE_STEP_COUNT]; 2] =
             [const { [const { OnceLock::new() }; _] }; _];
-        if min_cosine > 1.0 {
-            return Some(Self { slice_count: 0, max_weight: 0 });
-        }
         let is_exhaustive = confidence == Confidence::Exhaustive;
         // The longer tail takes a higher cosine to reject as many vectors.
         let (probability, margin) = if is_exhaustive { (1e-15, 0.12) } else { (3e-5, 0.0) };
@@ -140,8 +137,13 @@ impl ListScan<'_> {
         }
         // The angle may be largest for a residual that touches the ball around the query.
         let norm = squared_tangent.sqrt().max(min_norm).min(max_norm);
+        // This equals a cosine above 1. But the margin in `radius` changes a cosine by less than its rounding.
+        if (distance - norm).abs() > radius {
+            return Some(Screen { slice_count: 0, max_weight: 0 });
+        }
+        let [squared_tangent, distance, norm] = [squared_tangent, distance, norm].map(f64::from);
         let min_cosine = (squared_tangent + norm * norm) / (2.0 * distance * norm);
-        Screen::for_cosine(min_cosine, query.confidence)
+        Screen::for_cosine(min_cosine as f32, query.confidence)
     }
 
     /// Starts loading the first bytes that [`Self::apply_screen`] reads.

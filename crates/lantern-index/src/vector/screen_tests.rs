@@ -117,6 +117,25 @@ fn screen_keeps_the_near_vectors_at_any_norm_under_every_metric() {
     }
 }
 
+/// The least cosine of such a row is 1 to the precision of `f32`.
+#[test]
+fn screen_keeps_a_row_that_nearly_equals_the_query() {
+    let random = &mut StdRng::seed_from_u64(5);
+    for metric in [Metric::Cosine, Metric::Euclidean] {
+        for index in 0..600 {
+            let (query, scale) =
+                (sample_direction(random, 384, 384), random.random_range(0.1..9.0));
+            let noise = sample_direction(random, 384, 384);
+            let distance = [0.0, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3][index % 6];
+            let row = Vec::from_iter(query.iter().zip(noise).map(|(x, y)| x + distance * y));
+            let rows = [encode_values(&row, scale), encode_values(&row, -0.5 * scale)];
+            let query = QueryVector::new(metric, encode_values(&query, scale));
+            let kept_rows = screen_rows(metric, &query, &rows, query.compute_key(&rows[0]));
+            assert_eq!(kept_rows, Some(vec![0]), "{metric:?}, distance {distance}, scale {scale}");
+        }
+    }
+}
+
 #[test]
 fn screen_rejects_a_whole_list_only_beyond_its_largest_norm() {
     let random = &mut StdRng::seed_from_u64(3);
