@@ -231,3 +231,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A check of the earlier releases, and 10,500 new seeds](check-of-releases-and-seeds.md)
 - [Independent checks of the fixes in 0.4.1](check-of-the-fixes-in-0.4.1.md)
 - [Two older scripts that stopped in their set-up](older-scripts-adapted.md)
+- [An independent check of the faster searches](check-of-the-speed-work.md)

@@ -672,3 +672,7 @@ A model tester read these changes. It judged the second acceptable, and the firs
 - `draining_reader_answers_queries_until_it_has_moved_its_tenants` had four nodes, and passed only by its seed. A change of timing gave that seed one refusal. That is [an open bug](bugs/drain-beside-busy-nodes-refuses-queries.md), whose expected failure runs four nodes with up to 40 seeds. The plain test has five nodes again.
 - `success_after_an_abandoned_or_old_replacement_means_that_the_tenant_is_replaced` failed with five of eight seeds. After a kill between the new manifest and its record, and then an undelete, the rerun refuses and keeps the tenant, as its sibling test requires. The test now accepts that refusal in that state, and also checks the rows after every refusal.
 - `requests_that_check_the_manifest_share_its_reads` had never passed. Its limit of 100 reads for 2,000 lookups overlooked their barriers. It counted 442. It is 600 for lookups, and still 100 for commits.
+
+## The test that required refused queries
+
+`node_that_refuses_commits_for_lack_of_cpu_time_serves_no_queries` required [a bug](bugs/overloaded-node-refused-all-queries.md). A model tester judged its replacement at least as strict. That one accepts a share of 22% for queries, and checks neither their latency nor the share of merges.

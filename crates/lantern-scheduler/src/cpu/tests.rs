@@ -247,6 +247,21 @@ async fn queries_keep_a_quarter_of_the_cores_beside_exclusive_checkpoints() {
 }
 
 #[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: merges pause while commits are at risk")]
+async fn merges_keep_a_fifth_of_the_cores_beside_exclusive_checkpoints() {
+    let cpu = create_scheduler();
+    cpu.set_checkpoint_priority(CheckpointPriority::Exclusive);
+    let get_merge_time = || cpu.get_usage()[Class::Merge as usize].cpu_time;
+    for class in [Class::Checkpoint, Class::Query, Class::Merge] {
+        spawn_backlog(&cpu, class, TaskSize::Unbounded, 10).await;
+    }
+    let start_time = get_merge_time();
+    sleep(2000 * POLL_TIME).await;
+    let core_count = (get_merge_time() - start_time).div_duration_f64(2000 * POLL_TIME);
+    assert!(core_count > 0.38, "known issue: merges pause while commits are at risk: {core_count}");
+}
+
+#[lantern_virtual_time::test]
 async fn backlog_of_the_io_threads_does_not_delay_checkpoints() {
     let process = SimulatedProcess::new(1);
     process.set_poll_time(POLL_TIME);
