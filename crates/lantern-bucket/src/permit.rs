@@ -15,9 +15,6 @@ use crate::{
 /// need three times as much, and commits wait for those.
 const MAX_SLOW_LINK_LOG_SHARE: f64 = 0.25;
 
-/// The congestion window of downloads reaches this size only on a link of about 100 MB/s or more.
-const MIN_FAST_LINK_WINDOW_BYTES: u64 = 32 << 20;
-
 impl Bucket {
     /// Returns the runtime whose clock and executor the attempts use.
     pub fn get_runtime(&self) -> &Runtime {
@@ -30,23 +27,6 @@ impl Bucket {
         for kind in [RequestKind::Get, RequestKind::Put] {
             self.0.scheduler.lock().get_budget(kind).core_count = Some(core_count);
         }
-    }
-
-    /// Lets warming have `byte_count` more bytes in flight than [`Self::limit_bulk_transfers`] allows.
-    /// The congestion window and the request limit still apply.
-    pub fn set_extra_warming_bytes(&self, byte_count: u64) {
-        self.update_scheduler(RequestKind::Get, |scheduler| {
-            scheduler.get_budget(RequestKind::Get).extra_warming_bytes = byte_count;
-        });
-    }
-
-    /// Returns whether warming has extra bytes on a fast link. The store's request limit then bounds its
-    /// rate, so it should read large ranges.
-    pub fn prefers_large_warming_reads(&self) -> bool {
-        let mut scheduler = self.0.scheduler.lock();
-        let budget = scheduler.get_budget(RequestKind::Get);
-        budget.extra_warming_bytes > 0
-            && budget.window.get_byte_limit() >= MIN_FAST_LINK_WINDOW_BYTES
     }
 
     /// Returns whether a query should be admitted, which it is unless the cache misses of `tenant`

@@ -9,7 +9,7 @@
 //! | 503 responses | The requests in flight below the log | A few for each priority |
 //!
 //! On a node, queries, warming and merges also have a limit on their bytes in flight. It is fixed,
-//! except that the merges' one rises with the log's uploads, and the node raises warming's while it is cold.
+//! except that the merges' one rises with the log's uploads.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -115,8 +115,6 @@ pub(crate) struct Budget {
     pub(crate) resends: ResendBudget,
     /// Without it, `Policy::max_bytes_per_core` does not apply.
     pub(crate) core_count: Option<u64>,
-    /// See [`crate::Bucket::set_extra_warming_bytes`].
-    pub(crate) extra_warming_bytes: u64,
     /// The bytes a second of segments and blobs that were uploaded until `log_upload_time`.
     log_rate: f64,
     log_upload_time: Duration,
@@ -215,7 +213,6 @@ impl Budget {
             u64::MAX,
             |(limits, core_count)| {
                 limits[usize::from(demand.kind.is_write())] * core_count.max(min_core_count)
-                    + if priority == Priority::Warming { self.extra_warming_bytes } else { 0 }
             },
         );
         let reserved_count = match self.core_count {

@@ -24,7 +24,7 @@ use crate::{
         DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, compute_file_charge, read_free_bytes,
     },
     disk_queue::{DiskQueue, OPERATION_TIMEOUT, ThreadUse},
-    fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WARMING_READ_SIZE, MAX_WHOLE_OBJECT_SIZE},
+    fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
     writeback::{WRITEBACK_DELAY, Writeback, write_dirty_pages},
 };
@@ -314,18 +314,7 @@ impl Cache {
                 }
             }
         };
-        let mut pieces = Vec::from_iter(
-            split_range(object, range).filter(|piece| self.needs_download(object, piece)),
-        );
-        if self.allows_large_reads(priority) {
-            pieces.dedup_by(|next, piece| {
-                let is_joined =
-                    piece.end == next.start && next.end - piece.start <= MAX_WARMING_READ_SIZE;
-                piece.end = if is_joined { next.end } else { piece.end };
-                is_joined
-            });
-        }
-        let pieces = stream::iter(pieces);
+        let pieces = stream::iter(split_range(object, range));
         pieces.map(prefetch_piece).buffer_unordered(PREFETCH_CONCURRENCY).try_collect().await
     }
 

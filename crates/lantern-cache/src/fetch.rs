@@ -42,10 +42,6 @@ const MAX_SPECULATIVE_BYTES: Threshold = Threshold::new(32 << 20, 1..=1024);
 /// Coalescing stops at this size, since parallel GETs transfer faster than one.
 pub(crate) const MAX_COALESCED_SIZE: u64 = 4 << 20;
 
-/// The size of a GET while the store's request limit bounds warming. The four that a core always has in
-/// flight then carry over 200 MB/s.
-pub(crate) const MAX_WARMING_READ_SIZE: u64 = 2 * MAX_COALESCED_SIZE;
-
 /// A download that nobody waits for after this long is cancelled. Until then, a GET that is in flight
 /// may still fill the cache.
 const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -129,11 +125,6 @@ impl Cache {
             entries.filter(|entry| entry.priority == Priority::Query).map(|entry| &entry.range);
         MAX_SPECULATIVE_BYTES
             .is_exceeded_by(ranges.map(|range| (range.end - range.start) as usize).sum())
-    }
-
-    /// Returns whether one GET of `priority` may have [`MAX_WARMING_READ_SIZE`].
-    pub(crate) fn allows_large_reads(&self, priority: Priority) -> bool {
-        priority == Priority::Warming && self.0.bucket.prefers_large_warming_reads()
     }
 
     /// Returns a download that covers each of `ranges`. Sorted ranges coalesce best.
@@ -327,10 +318,7 @@ impl Cache {
         };
         let (bucket, key) = (&self.0.bucket, &object.key);
         // On a slow link, one GET of a large object and its hedge together exceed the timeout.
-        let needs_ranges = length == object.size
-            && length > MAX_COALESCED_SIZE + MAX_GAP
-            && !self.allows_large_reads(priority);
-        let result = match needs_ranges {
+        let result = match length == object.size && length > MAX_COALESCED_SIZE + MAX_GAP {
             true => bucket.get_with_size(key, length, priority).await,
             false => bucket.get_range(key, range.clone(), priority).await,
         };

@@ -292,24 +292,6 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
 }
 
 #[lantern_virtual_time::test]
-async fn warming_with_extra_bytes_reads_only_missing_pieces_and_joins_them() {
-    let fixture = Fixture::new();
-    let cache = fixture.open_cache(100 << 20);
-    let (first, second) =
-        (fixture.store_object("first", 6400), fixture.store_object("second", 1600));
-    let size = second.handle.get_size();
-    assert!((12 << 20..16 << 20).contains(&size));
-    cache.get_bucket().set_extra_warming_bytes(1 << 20);
-    // These downloads open the congestion window.
-    cache.prefetch_object(&first.handle, Priority::Warming).await.unwrap();
-    cache.prefetch_range(&second.handle, 4 << 20..8 << 20, Priority::Warming).await.unwrap();
-    let download_count = fixture.count_downloads();
-    cache.prefetch_range(&second.handle, 0..size, Priority::Warming).await.unwrap();
-    second.assert_blocks(&cache, &Vec::from_iter(0..1600), TRANSIENT).await;
-    assert_eq!(fixture.count_downloads(), download_count + 2);
-}
-
-#[lantern_virtual_time::test]
 async fn queued_misses_need_no_get_once_warming_has_stored_their_ranges() {
     let fixture = Fixture::new();
     let (cache, object) = (fixture.open_cache(100 << 20), fixture.store_object("run", 1600));

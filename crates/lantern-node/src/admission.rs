@@ -59,9 +59,6 @@ const MIN_BACKLOG_TIME: Duration = Duration::from_secs(3);
 /// A timer is about 1 ms late on idle I/O threads, and was 11 to 64 ms late on saturated ones.
 const MIN_BACKLOG_TIMER_DELAY: Duration = Duration::from_millis(5);
 
-/// A shorter backlog of the I/O threads only shows that one of them is not enough.
-const MIN_IO_SATURATION_TIME: Duration = Duration::from_secs(1);
-
 pub(crate) struct Admission {
     context: Arc<NodeContext>,
     cpu: CpuScheduler,
@@ -74,7 +71,6 @@ pub(crate) struct Admission {
     cpu_backlog: Mutex<CpuBacklog>,
     /// Whether commits have been at risk for [`MIN_BACKLOG_TIME`], for lack of any resource.
     has_lasting_risk: AtomicBool,
-    are_io_threads_saturated: AtomicBool,
 }
 
 pub(crate) fn classify_body(body_bytes: usize) -> TaskSize {
@@ -97,7 +93,6 @@ impl Admission {
                 .max_memtable_bytes,
             pressure_reports: PressureReports::default(),
             has_lasting_risk: false.into(),
-            are_io_threads_saturated: false.into(),
             cpu_backlog: Mutex::default(),
             context,
             free_log_bytes: u64::MAX.into(),
@@ -107,11 +102,6 @@ impl Admission {
 
     pub fn get_scheduling_delay(&self) -> Duration {
         Duration::from_micros(self.scheduling_delay_micros.load(Relaxed))
-    }
-
-    /// Returns whether the I/O threads delay commits now, or are about to cause a [`CpuBacklog`].
-    pub fn are_io_threads_saturated(&self) -> bool {
-        self.are_io_threads_saturated.load(Relaxed)
     }
 
     pub fn get_cpu_backlog(&self) -> CpuBacklog {
@@ -231,9 +221,6 @@ impl Admission {
         let has_io_backlog = timer_delay >= MIN_BACKLOG_TIMER_DELAY
             || self.context.runtime.count_backlogged_io_threads() > 0;
         times.io_start_time = has_io_backlog.then(|| times.io_start_time.unwrap_or(now));
-        let is_saturated = timer_delay >= MIN_BACKLOG_TIMER_DELAY
-            || times.io_start_time.is_some_and(|time| now >= time + MIN_IO_SATURATION_TIME);
-        self.are_io_threads_saturated.store(is_saturated, Relaxed);
         let are_writes_waiting =
             Class::ALL.into_iter().any(|class| !class.is_optional() && is_waiting(class));
         let pressure = &mut times.pressure;

@@ -218,17 +218,6 @@ async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
 }
 
 #[lantern_virtual_time::test]
-async fn extra_bytes_raise_the_pace_of_warming_only() {
-    for (priority, expected_rate) in [(Priority::Warming, 800e6), (Priority::Background, 85e6)] {
-        let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
-        bucket.limit_bulk_transfers();
-        bucket.set_extra_warming_bytes(60 << 20);
-        let rates = run_readers(&bucket, priority, "t", 200, 4 << 20).await;
-        assert!((0.82..1.18).contains(&(rates.bytes_per_second / expected_rate)));
-    }
-}
-
-#[lantern_virtual_time::test]
 async fn warming_and_merges_keep_their_pace_while_cache_misses_exhaust_the_read_limit() {
     let (_, nodes) = open_nodes::<4>(LIMITED_READS);
     let run_node = async |bucket: &Bucket| {

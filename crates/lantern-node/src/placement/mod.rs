@@ -18,7 +18,6 @@ mod planning;
 mod purging;
 mod released_extents;
 mod warming;
-mod warming_window;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -22,7 +22,6 @@ use super::{
     Placement, WarmingStatus,
     cache_contents::{CacheUse, Extent},
     released_extents::ReleasedExtents,
-    warming_window::WarmingWindow,
 };
 
 /// The cache is compared with the roles this often, and sooner when awaited downloads have finished.
@@ -41,7 +40,7 @@ const REPLACEMENT_FACTOR: f64 = 4.0;
 const PARTIAL_EXTENT_UNIT: u64 = 1 << 20;
 
 /// Downloads start until either bound is reached. They are a little more than the bucket's scheduler
-/// sends at once, so an urgent extent waits behind few others. The [`WarmingWindow`] raises both.
+/// sends at once, so an urgent extent waits behind few others.
 const MAX_DOWNLOAD_COUNT: usize = 32;
 const MAX_DOWNLOAD_BYTES_PER_CORE: u64 = 10 << 20;
 
@@ -59,7 +58,6 @@ impl Placement {
         let mut retry_times = BTreeMap::<(u128, u64, u64), Duration>::new();
         let max_download_bytes =
             MAX_DOWNLOAD_BYTES_PER_CORE * self.context.runtime.get_core_count() as u64;
-        let mut window = WarmingWindow::new(max_download_bytes, self.context.options.memory_limit);
         let mut released_extents = ReleasedExtents::default();
         loop {
             let now = self.context.runtime.now();
@@ -80,26 +78,16 @@ impl Placement {
                     extents.retain(|extent| extent.cache_use == CacheUse::QueriedIndex)
                 }
             }
-            let mut queried_bytes: u64 = (extents.iter())
-                .filter(|extent| extent.cache_use < CacheUse::Announced)
-                .map(|extent| extent.missing_bytes)
-                .sum();
             let mut queue = extents.into_iter().peekable();
             let mut pass_end = pin!(timeout(PASS_INTERVAL, async {
                 sleep(MIN_PASS_INTERVAL).await;
                 self.warming_request.notified().await;
             }));
             loop {
-                let is_saturated = self.admission.are_io_threads_saturated()
-                    || self.admission.get_overload() == CpuBacklog::Checkpoints;
-                if window.update_size(queried_bytes, is_saturated, self.context.runtime.now()) {
-                    let extra_bytes = window.get_bytes() - max_download_bytes;
-                    self.context.cache.get_bucket().set_extra_warming_bytes(extra_bytes);
-                }
-                while downloads.len() < window.scale_count(MAX_DOWNLOAD_COUNT)
+                while downloads.len() < MAX_DOWNLOAD_COUNT
                     && let Some(extent) =
                         queue.next_if(|extent| match extent.cache_use < CacheUse::StandbyIndex {
-                            true => download_bytes < window.get_bytes(),
+                            true => download_bytes < max_download_bytes,
                             false => {
                                 download_bytes < max_download_bytes / OPTIONAL_DOWNLOAD_DIVISOR
                             }
@@ -119,10 +107,7 @@ impl Placement {
                 tokio::select! {
                     biased;
                     _ = &mut pass_end => break,
-                    Some(byte_count) = downloads.next() => {
-                        download_bytes -= byte_count;
-                        queried_bytes = queried_bytes.saturating_sub(byte_count);
-                    }
+                    Some(byte_count) = downloads.next() => download_bytes -= byte_count,
                 }
                 if downloads.is_empty() && std::mem::take(&mut has_awaited_download) {
                     self.warming_request.notify_one();
