@@ -124,7 +124,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A draining node keeps answering queries](rolling-restart-at-full-size.md)
 - [Sessions on the holders of shards](shard-sessions.md)
 - [Judging a partly failed node](stalls-and-witnesses.md)
-- [A cold node warms as fast as its machine allows](warming-window.md)
+- [A larger window of warming gained on one machine, and not at full size](warming-window.md)
 - [Queries stay off the bucket while roles and runs change](warm-role-changes.md)
 - [Short visits evicted steadily queried tenants](short-visits.md)
 - [The owner refuses no query that its readers have the cores for](readers-before-refusals.md)

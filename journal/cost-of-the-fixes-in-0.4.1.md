@@ -25,3 +25,5 @@ Three more alternating pairs, with `067627ee`, gave 1,327, 1,343 and 1,322 commi
 
 The query p99 may have become worse: 36, 4,139 and 253 ms, where `600c97a8` had 41, 76 and 36. The worst run had 4,518 refusals at the gate `cpu`, 45 timeouts, and five times the GETs of the best one.
 It is not traced. The candidates are a tenant that moved to a cold cache, and [the refusal of queries before commits](overload-order.md).
+
+The [work on speed](customer-after-the-speed-work.md#the-eight-node-model-and-what-stands-in-the-way) has since won the CPU time back.

@@ -3,7 +3,7 @@
 ## Problem
 
 In the eight-node model, the I/O threads took about 210 µs for each commit. The goal was to halve a client's part of that. **It was missed:** the
-changes that were kept gain 0 to 4% of the I/O threads, and [the layout of the code](code-layout.md) a few percent more.
+changes that were kept gain 0 to 4% of the I/O threads, and [the layout of the code](code-layout.md) would gain a few percent more.
 
 | µs for each commit, from a profile | Eight nodes | One node |
 |---|---|---|

@@ -43,5 +43,5 @@ No deterministic test shows this, for the same reason as for [shared sockets](bu
 
 ## 3. Fifty million rows work, slowly
 
-Nothing failed in the load, and neither crash failed a request. The load reaches 38% of its goal, on half of the owner's cores. A hybrid query takes 0.2 CPU-seconds, so the nodes answer half of the 300 a second that `corpus` sends.
+Nothing failed in the load, and neither crash failed a request. The load reaches 38% of its goal, on half of the owner's cores, [probably because of the generator's window](cpu-time-after-a-commit.md). A hybrid query takes 0.2 CPU-seconds, so the nodes answer half of the 300 a second that `corpus` sends.
 The planner moved the tenant back 35 s after the owner's crash, which paused its commits for 1.6 s.

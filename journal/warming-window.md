@@ -1,4 +1,4 @@
-# A cold node warms as fast as its machine allows
+# A larger window of warming gained on one machine, and not at full size
 
 ## Problem
 
@@ -39,9 +39,11 @@ The last change came from a node of four cores, with the same data, 367 GETs and
   On four cores, single seconds had 93 to 178 ms against 93 to 133, while tests shared the machine.
 - Downloads hold up to 40 MiB for each core, within 3% of the memory limit, and outside the ledger as before. Warming now waits for its disk writes, so a slow disk cannot add to that.
 
-## What stands in the way
+## Decision
 
-**The full size has not been run.** Scaled by its data and by the ratio between this model and the old run there, the caches would be warm after about 60 s, and the last failed query would start about 20 s earlier.
-That assumes that its network and disks carry twice their earlier rate. The model's caches were in memory.
+The model predicted warm caches after about 60 s at full size, if the network and the disks there carried twice their earlier rate. [They did not](customer-after-the-speed-work.md#3-a-restart-on-empty-disks), on contended hosts:
+the downloads were no faster, and both restarts failed more commits than those without the window. The model's caches were in memory, and it had no network.
+
+So the growing window and the GETs of 8 MiB are removed. Commit `1cd93628` has them, for a new attempt on quiet hosts. Queued misses still end once their range is cached, and warming still waits for its disk writes.
 
 Merges still take up to a third of the GETs during the refill, in small reads.
