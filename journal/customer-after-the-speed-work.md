@@ -48,7 +48,7 @@ The runs are in order, on one bucket. The load went on for 190 s after the first
 | `0fe1a86e` | 34 s | 105,112 | 219,875 |
 | **`f34b5517`, without that window** | 17 s | 1,404 | 216,943 |
 
-Queries were still failing 100 s after every kill, so the target of 60 s is missed. The larger window gained no download rate: the nodes reached 2.1 to 2.5 GB/s together with it and 2.0 to 2.35 without, at the bucket's read limit.
+About 100 s after each kill, the nodes answered at most three fifths of the queries, so the target of 60 s is missed. The larger window gained no download rate: the nodes reached 2.1 to 2.5 GB/s together with it and 2.0 to 2.35 without, at the bucket's read limit.
 So it was removed. Four runs with such different starts do not prove that it caused the failed commits.
 
 In the first run, acknowledged commits fell to 4,000 to 7,000 a second for 45 s. The nodes refused 20,000 to 37,000 attempts a second, most I/O threads took 1.2 to 1.8 cores a node, and nodes were declared failed.
@@ -64,7 +64,7 @@ That is the collapse of [five nodes](restarts-and-corpus-at-full-size.md), so a 
 | [Text, filters and graph steps](predicted-text-threshold.md) | 8% | 22 to 32% of the text stage | Exact document frequencies decode every posting |
 | [Reads of the caches](cache-read-cpu.md) | Within those | About a quarter | `preadv2` takes 270 µs a query |
 | [I/O threads](deferred-commits.md) | 36% | 0 to 4% | A wake-up and a read take 17 to 33 µs for each request, and HTTP/2 takes 36 to 41. No other function reaches 1% |
-| [Applies and builds](cpu-time-after-a-commit.md) | About 12% | 7 to 12% | The profile is flat, and the merge policy is at its optimum |
+| [Applies and builds](cpu-time-after-a-commit.md) | 14% | 7 to 12% | The profile is flat, and the merge policy is at its optimum |
 
 The shares are from a profile in which builds competed for the cores and queries were backed up. The target allows 5.1 of the 8.2 cores that 0.4.0 used in those runs, and the I/O threads and the builds alone take over four.
 So faster queries cannot reach it. It needs fewer requests for the same commits, which [batches](commit-batches.md) give but the workload does not send.
