@@ -73,6 +73,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(16384))]
+
         #[test]
         fn keys_round_trip_and_compare_like_tuples(
             left in generate_triple(),

@@ -62,7 +62,7 @@ async fn is_stalled_after_a_slow_store_and_an_outage(seed: u64) -> bool {
 
 #[lantern_virtual_time::test]
 async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
-    for seed in 1..=250 {
+    for seed in 1..=1000 {
         assert!(!is_stalled_after_a_slow_store_and_an_outage(seed).await, "seed {seed}");
     }
 }

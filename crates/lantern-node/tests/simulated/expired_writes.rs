@@ -263,7 +263,7 @@ async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
 #[lantern_virtual_time::test]
 async fn requests_that_check_the_manifest_share_its_reads() {
     // A lookup also takes barriers, which read the manifest up to 200 times a second, without their hedges.
-    for (operation, max_read_count) in [(Commit, 100), (GetGeneration, 600)] {
+    for (operation, max_read_count) in [(Commit, 100), (GetGeneration, 500)] {
         let (cluster, owner, _) = start_cluster(1).await;
         let process = cluster.get_node(owner).process;
         process.pause();

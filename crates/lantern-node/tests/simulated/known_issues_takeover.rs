@@ -1,4 +1,4 @@
-//! Failures and moves that still stop commits for too long. Each test is expected to fail.
+//! Failures and moves that must not stop commits for too long.
 
 use std::time::Duration;
 

@@ -299,13 +299,13 @@ async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
 async fn run_reader_drain(node_count: usize, seed: u64) -> LoadResult {
     let tenant = HotTenant::start_with_seed(node_count, create_options(Layout::Shared), seed).await;
     let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % node_count);
-    // The drain has to checkpoint and move about a quarter of these.
+    // The drain has to checkpoint and move about 25 of these.
     let create_tenant = async |index| {
         let name = format!("small{index}");
         cluster.create_tenant(0, &name).await;
         assert_eq!(cluster.commit_row(0, &name, "row").await.status, 200);
     };
-    join_all((0..100).map(create_tenant)).await;
+    join_all((0..25 * node_count).map(create_tenant)).await;
     let get_query_count = || cluster.get_metrics(reader).reader_queries_total;
     let drain_reader = async {
         sleep_seconds(1).await;

@@ -76,6 +76,8 @@ async fn vector_search_drops_no_nearer_row_at_any_limit() {
     for _ in 0..200 {
         let [mut search, _] = generate_searches(random);
         let expected = find_scores(&owner, &search, 101).await;
+        assert_eq!(expected.len(), 101);
+        assert!(expected.is_sorted_by(|left, right| left.1 > right.1));
         for limit in [10, 40, 100] {
             assert_eq!(find_scores(&owner, &search, limit).await, expected[..limit]);
         }

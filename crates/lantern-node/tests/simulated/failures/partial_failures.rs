@@ -285,6 +285,7 @@ fn list_long_outages_on_degraded_stores(base_seed: u64) -> Vec<String> {
                 }
                 measure_commit(&cluster, ingress, &[create_upsert(&cluster, 0, 32)]).await
             });
+            assert!(outage < 2 * MAX_OUTAGE, "seed {seed}: no commit for {outage:?}");
             violations.extend(
                 describe_outage(outage).map(|text| {
                     format!("seed {seed}, has_working_reads {has_working_reads}: {text}")

@@ -26,6 +26,7 @@ async fn standbys_shorten_the_first_searches_after_a_takeover() {
     for crash_delay_seconds in [9, 11, 13] {
         let warm_latency = measure_first_searches(true, crash_delay_seconds).await;
         let cold_latency = measure_first_searches(false, crash_delay_seconds).await;
+        assert!(warm_latency < cold_latency * 5 / 4, "{warm_latency:?} against {cold_latency:?}");
         assert!(
             warm_latency + Duration::from_millis(500) < cold_latency,
             "known issue: {warm_latency:?} with standbys, {cold_latency:?} without"
