@@ -1,12 +1,25 @@
-# A subclass of `IndexNode` hid all text nodes from a retriever
+# A subclass of `IndexNode`, or a reused id, hid all text nodes from a retriever
 
 **Found** by a model tester who had not written the code. `as_retriever()` returned only that node. So it did after a text node had taken the id of an image node.
 
-**Cause.** The store recognized the ids that an index records by two class names in the present rows.
+**Cause.** The store recognized the ids that an index records by two class names in the present rows. An index keeps such an id after its row is deleted or replaced.
 
-**Fix.** It also takes the names of all subclasses that the process has defined, and the store object remembers the ids of such nodes that it has added.
+**Fix.** The store also takes the names of all subclasses that the process has defined. For a reused id it asks the index, which it finds through the retriever on the call stack.
+It raises the error if that index has recorded all of `node_ids` for image or index nodes, and they hide a text node.
 
-**Test.** `test_subclass_or_reused_id_does_not_hide_text_nodes_silently` failed before the fix. A reused id with a new store object is an expected failure: the rows and the query then equal those of a caller who restricts the search to that id.
+| Option for a reused id | Result |
+|---|---|
+| The store object remembers the ids that it has added | The first fix, now removed. A new store object had the wrong answer again |
+| A text row notes that it has replaced an image row | Not built. Each `add` would need a read, and a deletion in between leaves no row to read |
+| Store the id of each deleted image node | Not built. It breaks the promise of erasure |
+| Ignore the ids | Not built. A caller's restriction to the same ids would expose nodes |
+| A span handler of LlamaIndex's instrumentation, which receives the retriever | Not built. It would run for each span of the process, also those of other stores |
+| **Read the index of the calling retriever** | Chosen. It stores nothing, and covers the rows of earlier releases |
 
-**Why that case has no fix.** Add an image node `b`, delete it, and add a text node `b`. `as_retriever()` then makes the same calls to the store as a retriever that is restricted to `b`, and the two expect different answers.
-To ignore the ids would expose nodes. An error for both would need the store to keep the id of every deleted image node for ever, which breaks the promise of erasure. The restriction comes from LlamaIndex's index, and the store answers it exactly.
+**A wrong guess.** This entry once called the case impossible, because `as_retriever()` and a restricted retriever make the same calls to the store. That holds for the arguments, but the caller has the index.
+
+**Tests.** `test_subclass_or_reused_id_does_not_hide_text_nodes_silently` was an expected failure for a new store object. It failed before the fix, as did
+`test_reused_id_of_a_deleted_image_does_not_hide_text_nodes_silently`, which loads a persisted index and also uses `aretrieve`. `test_index_that_records_its_text_nodes_can_be_restricted_to_one` guards against a false error.
+
+**Cost.** A retriever that its caller restricts to such ids gets the error too. The store reads the retriever's private attribute `_index`, so these tests must pass before the range of LlamaIndex's versions grows.
+A wrapper that calls the store in another thread hides the retriever, and leaves only the check of the rows.

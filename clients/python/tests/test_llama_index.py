@@ -4,7 +4,7 @@ import asyncio
 import itertools
 
 import pytest
-from llama_index.core import PropertyGraphIndex, StorageContext, VectorStoreIndex
+from llama_index.core import PropertyGraphIndex, StorageContext, VectorStoreIndex, load_index_from_storage
 from llama_index.core.embeddings import MockEmbedding
 from llama_index.core.graph_stores import ChunkNode, EntityNode, Relation, SimplePropertyGraphStore
 from llama_index.core.graph_stores.types import KG_NODES_KEY, KG_RELATIONS_KEY
@@ -293,15 +293,7 @@ class TableNode(IndexNode):
         return "TableNode"
 
 
-REUSED_ID_IS_NOT_STORED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a new store object takes the id for a caller's restriction"
-)
-
-
-@pytest.mark.parametrize(
-    ("is_id_reused", "is_reopened"),
-    [(False, True), (True, False), pytest.param(True, True, marks=REUSED_ID_IS_NOT_STORED)],
-)
+@pytest.mark.parametrize(("is_id_reused", "is_reopened"), [(False, True), (True, False), (True, True)])
 def test_subclass_or_reused_id_does_not_hide_text_nodes_silently(tenant, is_id_reused, is_reopened):
     index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
     index.insert_nodes([TextNode(id_="a", text="seal"), TableNode(id_="b", text="lease", index_id="c")])
@@ -312,6 +304,32 @@ def test_subclass_or_reused_id_does_not_hide_text_nodes_silently(tenant, is_id_r
         index = VectorStoreIndex(index_struct=index.index_struct, storage_context=storage, embed_model=EMBEDDING)
     with pytest.raises(ValueError, match="VectorIndexRetriever"):
         index.as_retriever().retrieve("seal")
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_reused_id_of_a_deleted_image_does_not_hide_text_nodes_silently(tenant, tmp_path, is_async):
+    def retrieve_ids(retriever):
+        results = asyncio.run(retriever.aretrieve("seal")) if is_async else retriever.retrieve("seal")
+        return [result.node_id for result in results]
+
+    index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
+    index.insert_nodes([TextNode(id_="a", text="seal"), ImageNode(id_="b", text="lease")])
+    index.delete_nodes(["b"])
+    index.storage_context.persist(tmp_path)
+    storage = StorageContext.from_defaults(vector_store=LanternVectorStore(tenant), persist_dir=tmp_path)
+    index = load_index_from_storage(storage, embed_model=EMBEDDING)
+    index.insert_nodes([TextNode(id_="b", text="lease")])
+    with pytest.raises(ValueError, match="VectorIndexRetriever"):
+        retrieve_ids(index.as_retriever())
+    assert retrieve_ids(VectorIndexRetriever(index)) == ["a", "b"]
+    assert retrieve_ids(VectorIndexRetriever(index, node_ids=["a"])) == ["a"]
+
+
+def test_index_that_records_its_text_nodes_can_be_restricted_to_one(tenant):
+    store = LanternVectorStore(tenant)
+    index = VectorStoreIndex.from_vector_store(store, embed_model=EMBEDDING, store_nodes_override=True)
+    index.insert_nodes([TextNode(id_="a", text="lease"), TextNode(id_="b", text="seal")])
+    assert [result.node_id for result in VectorIndexRetriever(index, node_ids=["a"]).retrieve("seal")] == ["a"]
 
 
 @pytest.mark.parametrize("node", [ImageNode(id_="b", text="lease"), IndexNode(id_="b", text="lease", index_id="c")])

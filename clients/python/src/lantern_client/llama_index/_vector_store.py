@@ -1,9 +1,12 @@
 """Stores each LlamaIndex node as a row."""
 
 import asyncio
+import inspect
 from collections.abc import Sequence
 from typing import Any
 
+from llama_index.core import VectorStoreIndex
+from llama_index.core.retrievers import BaseRetriever
 from llama_index.core.schema import BaseNode, ImageNode, IndexNode, MetadataMode
 from llama_index.core.vector_stores.types import (
     BasePydanticVectorStore,
@@ -39,8 +42,6 @@ class LanternVectorStore(BasePydanticVectorStore):
 
     stores_text: bool = True
     _rows: RowStore = PrivateAttr()
-    # The ids of the added nodes of `RECORDED_NODE_CLASSES`. An index keeps them even if a text node replaces the row.
-    _recorded_ids: set[str] = PrivateAttr(default_factory=set)
 
     def __init__(self, tenant: Tenant, *, language: str = "english") -> None:
         """`language` is that of the text field, if the tenant does not declare one yet."""
@@ -56,7 +57,6 @@ class LanternVectorStore(BasePydanticVectorStore):
         return self._rows.tenant
 
     def add(self, nodes: Sequence[BaseNode], **kwargs: Any) -> list[str]:
-        self._recorded_ids.update(node.node_id for node in nodes if isinstance(node, RECORDED_NODE_CLASSES))
         self._rows.upsert_rows([_encode_node(node) for node in nodes])
         return [node.node_id for node in nodes]
 
@@ -86,6 +86,7 @@ class LanternVectorStore(BasePydanticVectorStore):
         self._delete_nodes({}, None)
 
     def query(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
+        index = kwargs.pop("_index", None)
         reject_arguments(kwargs)
         conversion = self._convert_filters(query.filters)
         filters: list[Filter] = []
@@ -95,7 +96,7 @@ class LanternVectorStore(BasePydanticVectorStore):
         if query.node_ids:
             # A query without a text does not come from a retriever.
             if query.query_str is not None:
-                self._check_retriever_ids(query.node_ids, [conversion.filter, *filters])
+                self._check_retriever_ids(query.node_ids, [conversion.filter, *filters], index or _find_calling_index())
             filters.append({"$id": {"$in": query.node_ids}})
         rows, similarities = self._rows.search_rows(query, conversion, filters)
         return VectorStoreQueryResult([_decode_node(row) for row in rows], similarities, [row["id"] for row in rows])
@@ -104,6 +105,9 @@ class LanternVectorStore(BasePydanticVectorStore):
         return await asyncio.to_thread(self.add, nodes, **kwargs)
 
     async def aquery(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
+        if query.node_ids:
+            # The call stack of the thread has no retriever.
+            kwargs["_index"] = _find_calling_index()
         return await asyncio.to_thread(self.query, query, **kwargs)
 
     def _convert_filters(self, filters: MetadataFilters | None) -> FilterConversion:
@@ -118,23 +122,44 @@ class LanternVectorStore(BasePydanticVectorStore):
             conversion.check_rows(rows)
         writer.delete_rows(self._rows.create_filter(filter), [row["id"] for row in rows])
 
-    def _check_retriever_ids(self, node_ids: list[str], filters: list[Filter]) -> None:
+    def _check_retriever_ids(self, node_ids: list[str], filters: list[Filter], index: VectorStoreIndex | None) -> None:
         """Raises an error if the ids may be those that `as_retriever()` passes, and hide other nodes.
 
         That method passes the ids of the index's image and index nodes, also of deleted ones, although it means all
-        nodes. The store cannot tell them from a caller's restriction, which it must not ignore.
+        nodes. The store cannot tell them from a caller's restriction, which it must not ignore. A text node
+        may have taken such an id since, which only the retriever's `index` shows.
         """
         text_nodes: Filter = {"node._node_type": {"$nin": _list_class_names(RECORDED_NODE_CLASSES)}}
-        unrecorded_ids = [node_id for node_id in node_ids if node_id not in self._recorded_ids]
         named_count, hidden_count = (
             count_rows(self.client, self._rows.create_filter(text_nodes, *members))
-            for members in ([{"$id": {"$in": unrecorded_ids}}], [{"$id": {"$nin": node_ids}}, *filters])
+            for members in ([{"$id": {"$in": node_ids}}], [{"$id": {"$nin": node_ids}}, *filters])
         )
-        if named_count == 0 and hidden_count > 0:
+        if hidden_count > 0 and (named_count == 0 or (index is not None and _has_recorded_ids(index, node_ids))):
             raise ValueError(
-                "node_ids names no stored text node, as in as_retriever() of an index with an ImageNode or IndexNode; "
+                "node_ids names no stored text node, or only ids that an ImageNode or IndexNode has had, as in "
+                "as_retriever() of an index with such a node; "
                 "use VectorIndexRetriever(index) to search all nodes, or a filter on _node_type to omit the text nodes"
             )
+
+
+def _find_calling_index() -> VectorStoreIndex | None:
+    """Returns the index of the innermost retriever on the call stack. LlamaIndex passes neither to a store."""
+    frame = inspect.currentframe()
+    while frame is not None and not isinstance(frame.f_locals.get("self"), BaseRetriever):
+        frame = frame.f_back
+    index = None if frame is None else getattr(frame.f_locals["self"], "_index", None)
+    return index if isinstance(index, VectorStoreIndex) else None
+
+
+def _has_recorded_ids(index: VectorStoreIndex, node_ids: list[str]) -> bool:
+    """Returns whether `index` has recorded each of `node_ids` for an image or index node.
+
+    With `store_nodes_override` it records text nodes too, which its document store tells apart.
+    """
+    if any(node_id not in index.index_struct.nodes_dict for node_id in node_ids):
+        return False
+    nodes = (index.docstore.get_document(node_id, raise_error=False) for node_id in node_ids)
+    return all(node is None or isinstance(node, RECORDED_NODE_CLASSES) for node in nodes)
 
 
 def _list_class_names(classes: Sequence[type[BaseNode]]) -> list[str]:
