@@ -128,9 +128,11 @@ impl CpuScheduler {
                     return output;
                 }
                 // Tokio defers the wake-up of a task that has exhausted its cooperative budget.
-                let is_out_of_budget = !tokio::task::coop::has_budget_remaining();
-                hand_over_thread(|| registration.release_thread(has_yielded || is_out_of_budget));
-                match is_out_of_budget {
+                let is_runnable = has_yielded || !tokio::task::coop::has_budget_remaining();
+                hand_over_thread(|| registration.release_thread(is_runnable));
+                match is_runnable {
+                    // It has requested a thread, so it must run again. `future` may have yielded to
+                    // another waker, as within `now_or_never`.
                     true => yield_to_woken_task().await,
                     // `future` has registered this task's waker.
                     false => futures::pending!(),

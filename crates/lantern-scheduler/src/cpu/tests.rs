@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use lantern_runtime::SimulatedProcess;
 use tokio::time::{Instant, sleep};
 
@@ -304,5 +304,22 @@ async fn joined_futures_share_one_slice_and_none_starves() {
         let (start_times, end_times): (Vec<_>, Vec<_>) = times.into_iter().unzip();
         assert!(start_times.iter().max() < end_times.iter().min(), "{future_count} futures");
         assert!(process.take_longest_poll() <= Duration::from_millis(2), "{future_count} futures");
+    }
+}
+
+/// `now_or_never` polls with a no-op waker, so the yield within it does not wake the task.
+#[lantern_virtual_time::test]
+async fn task_whose_yield_has_not_woken_it_holds_no_thread_while_it_waits() {
+    let cpu = create_scheduler();
+    let spawn_waiter = |tenant_index| {
+        cpu.spawn(create_context(Class::Query, tenant_index), TaskSize::Unbounded, async {
+            assert_eq!(yield_if_due().now_or_never(), None);
+            sleep(Duration::from_secs(60)).await;
+        })
+    };
+    let _waiters = Vec::from_iter((0..8).map(spawn_waiter));
+    sleep(100 * POLL_TIME).await;
+    for class in [Class::Query, Class::Commit] {
+        assert_eq!(spawn_polls(&cpu, create_context(class, 8), TaskSize::Unbounded, 10).await, 10);
     }
 }
