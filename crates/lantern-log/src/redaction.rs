@@ -122,7 +122,12 @@ impl Log {
         state.pinning_tenants = Some(pinning_tenants.to_vec());
         self.run_in_background(Duration::ZERO, move |log| {
             let slots = slots.clone();
-            async move { log.redact_stream(id, slots, damaged_slot).await }
+            async move {
+                let result = log.redact_stream(id, slots, damaged_slot).await;
+                // MinIO ignores `If-Match` on a missing key, so a write may have undone a concurrent trim.
+                log.schedule_stream_sweep(id);
+                result
+            }
         });
     }
 

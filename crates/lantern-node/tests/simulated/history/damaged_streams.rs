@@ -1,6 +1,6 @@
 //! A tenant that cannot be opened keeps no other tenant's erased data in their shared stream.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -18,6 +18,11 @@ use crate::{
 
 const DAMAGED_ID: &str = "h3Jd8Np5Cs1Yf6Ue";
 const ERASED_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
+
+thread_local! {
+    /// The keys whose writes the store refuses.
+    static BLOCKED_KEYS: RefCell<Vec<String>> = RefCell::default();
+}
 
 /// Returns the offset of `text` in `object`.
 fn find_text(object: &[u8], text: &str) -> Option<usize> {
@@ -164,4 +169,53 @@ async fn damaged_tenant_keeps_no_erased_row_after_the_end_of_its_stream() {
         sleep_seconds(ERASURE_SECONDS).await;
         assert!(!tenant.is_stored("REDACTED"));
     }
+}
+
+/// The store ignores `If-Match` on a missing key, as MinIO does.
+#[lantern_virtual_time::test]
+async fn redaction_that_a_trim_overtakes_leaves_no_recreated_segment() {
+    let tenant = TestTenant::start(0).await;
+    let store = &tenant.cluster.store;
+    let [intact, later] = ["intact", "later"].map(|name| tenant.with_name(name));
+    for other in [&intact, &later] {
+        other.call_operation(PutSchema, json!({})).await;
+    }
+    tenant.upsert_row(DAMAGED_ID, "text").await;
+    for index in 0..3 {
+        sleep_seconds(1).await;
+        let ids = [format!("first{index}"), format!("{ERASED_ID}{index}"), index.to_string()];
+        // The first commit takes a segment of its own, and the others share the next one.
+        tokio::join!(
+            biased;
+            intact.upsert_row(&ids[0], "text"),
+            tenant.upsert_row(&ids[1], "text"),
+            intact.upsert_row(&ids[2], "text")
+        );
+    }
+    sleep_seconds(1).await;
+    later.upsert_row(DAMAGED_ID, "text").await;
+    purge_and_damage(&intact, false).await;
+    assert_eq!(tenant.get_error_code(Describe, json!({})).await, "corruption");
+    store.set_profile(FaultProfile { ignored_if_match_probability: 1.0, ..FaultProfile::STANDARD });
+    // Only a redaction writes a segment of the sealed stream.
+    let stream_keys = list_erased_row_keys(&tenant);
+    BLOCKED_KEYS.set(stream_keys.clone());
+    store.set_write_filter(|key| {
+        BLOCKED_KEYS.with_borrow(|keys| !keys.iter().any(|blocked_key| blocked_key == key))
+    });
+    sleep_seconds(300).await;
+
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    for _ in 0..ERASURE_SECONDS * 10 {
+        if list_erased_row_keys(&tenant).is_empty() {
+            break;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(list_erased_row_keys(&tenant), [""; 0]);
+    BLOCKED_KEYS.take();
+    sleep_seconds(10).await;
+    assert!(!list_erased_row_keys(&tenant).is_empty(), "no write has recreated {stream_keys:?}");
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert_eq!(list_erased_row_keys(&tenant), [""; 0]);
 }
