@@ -12,4 +12,5 @@ The order of commits does not depend on this timeout. Through a relay of 8 Mbit/
 **What cannot be fixed.** Until the answer arrives, the owner cannot tell the slow sender from one that has stopped. It must either delay the later loads or let them pass, and once one has passed, the earlier commit must not follow.
 Those loads have deadlines, so some limit must exist: `load_completes_although_each_second_upload_takes_21_seconds` is an expected failure.
 
-**Cost.** Other loads of the tenant, and the LangChain and LlamaIndex stores, can wait 20 s instead of 5 s.
+**Cost.** Other loads of the tenant, and the LangChain and LlamaIndex stores, can wait 20 s instead of 5 s. A later tester showed that for a killed load whose confirmation a proxy had held for 16 s.
+It is the same ambiguity, and `late_confirmation_of_a_stopped_load_delays_others_for_5_seconds` is its expected failure. Extending the wait only after two late answers would make it rarer, but would cost each slow sender another upload.

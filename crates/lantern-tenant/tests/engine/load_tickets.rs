@@ -541,3 +541,19 @@ async fn no_commit_of_a_stopped_load_follows_one_that_a_later_load_sends_afterwa
     }
     assert!(unacknowledged_pair_count > 100, "only {unacknowledged_pair_count} late commits");
 }
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: ")]
+async fn late_confirmation_of_a_stopped_load_delays_others_for_5_seconds() {
+    let owner = Owner::create().await;
+    let (_, confirmation) = hold_commit(&owner, write_revision(1)).await;
+    run_load(&owner, write_revision(2)).await;
+    sleep_seconds(16).await;
+    assert_eq!(get_api_error(owner.send(confirmation).await).code, ErrorCode::PreconditionFailed);
+    let start_time = tokio::time::Instant::now();
+    run_load(&owner, write_revision(3)).await;
+    let delay = start_time.elapsed();
+    assert_eq!(owner.read_rows().await, json!({"a": {"revision": 3}}));
+    assert!(delay.as_secs() <= 20, "{delay:?}");
+    assert!(delay.as_secs() <= 5, "known issue: the next load has waited for {delay:?}");
+}
