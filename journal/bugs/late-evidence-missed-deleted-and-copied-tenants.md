@@ -15,7 +15,6 @@ Each copy already sends a marker to its source's owner, which now adds the targe
 
 **Tests.** `late_evidence_reaches_a_deleted_tenant`, `late_evidence_reaches_an_undeleted_tenant` and `late_evidence_reaches_a_copy`. `loss_record_of_a_purged_tenant_leaves_its_name_usable` guards against a false report.
 
-**What remains.** A copy is missed if its source was deleted, or owned by another process, when the copy was made. The expected failure is `late_evidence_reaches_a_copy_of_a_tenant_that_its_recovering_process_no_longer_owns`.
-The first option would fix it; there was no time for it.
+**What remained.** A copy was missed if its source was deleted, or owned by another process, when the copy was made. [A later fix](late-evidence-missed-copies-of-other-owners.md) stores the ends, as the first option proposed.
 
 **Cost.** A tenant that is created or replaced under a remembered name before the evidence arrives also reports `corruption`, although it has lost nothing, until the operator deletes the loss record.

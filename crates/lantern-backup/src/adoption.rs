@@ -32,6 +32,7 @@ pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
         incarnation: Epoch(0),
         next_incarnation: None,
         truncated_stream: None,
+        recovered_ends: Vec::new(),
         owner: None,
         state: ManifestState::Deleted,
         binding: None,

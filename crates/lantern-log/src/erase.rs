@@ -47,6 +47,7 @@ impl Log {
             self.0.store.reserve_tombstone_position(&claimed.tenant, Some(&claimed), claim_time);
         let mut tombstone = create_tombstone(&claimed.tenant, claimed.incarnation, origin.await?);
         tombstone.checkpoint_state = checkpoint_state;
+        tombstone.recovered_ends = claimed.recovered_ends.clone();
         if Mutation::EraseAtCheckpoint.is_active() {
             tombstone.checkpoint_position = claimed.checkpoint_position;
         }
@@ -116,6 +117,7 @@ fn create_tombstone(
         incarnation,
         next_incarnation: None,
         truncated_stream: None,
+        recovered_ends: Vec::new(),
         owner: None,
         state: ManifestState::Deleted,
         binding: None,

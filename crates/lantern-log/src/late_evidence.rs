@@ -5,6 +5,16 @@
 //! contradicts that slot later, it stores a *loss record* for the stream, and names the stream in the
 //! manifests of those tenants. They report corruption from then on, on any node.
 //!
+//! Any node can copy such a tenant meanwhile, so the process cannot know all affected names. A takeover
+//! therefore also stores the slot in the manifest, as a [`RecoveredEnd`], and copies inherit it. Once the
+//! loss record exists, the process scans the recently written manifests for it. A copy in progress does
+//! the same two steps in the opposite order, so either the scan finds the copy or the copy fails:
+//!
+//! ```text
+//! recovering process:  store the loss record           ──▶ scan the manifests
+//! copy:                store the ends in the tombstone ──▶ look for their loss records
+//! ```
+//!
 //! Putting the segments back cannot repair such a tenant, because its positions may have been used
 //! again. An operator who accepts the loss deletes the loss record, and the next open clears the manifest.
 
@@ -14,22 +24,35 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::TenantName;
+use futures::future::try_join_all;
+use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{Bucket, Priority};
 
-use crate::{Log, LogError, Manifest, NodeIdentity, Slot, StreamId, store::ManifestWrite};
+use crate::{
+    Log, LogError, Manifest, NodeIdentity, RecoveredEnd, Slot, StoredManifest, StreamId,
+    list_changed_tenants, store::ManifestWrite, visit_tenants,
+};
 
 /// How long a process remembers the tenants that it has recovered from a stream.
 const RECOVERY_RETENTION: Duration = Duration::from_hours(24);
 
+/// A scan also reads the manifests of this time before the recovery, in case a clock has stepped or stopped.
+const SCAN_TIME_MARGIN: Duration = Duration::from_mins(10);
+
+/// Listings lag by an unknown time, and reads can fail, so a scan is repeated. Each interval is four times
+/// the one before, which makes ten scans within [`RECOVERY_RETENTION`].
+const FIRST_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
 /// By the stream and the slot that was taken for its end.
 pub(crate) type Recoveries = BTreeMap<(StreamId, Slot), RecoveredTenants>;
 
-#[derive(Default)]
 pub(crate) struct RecoveredTenants {
     expiry_time: Duration,
     /// An undelete starts a new incarnation, so a name stands for its tombstone and later tenants too.
     names: BTreeSet<TenantName>,
+    first_recovery_time: Duration,
+    /// The time and the following interval of the next scan. `None` until the loss record is stored.
+    next_scan: Option<(Duration, Duration)>,
 }
 
 /// A tenant that was opened although `slots` of its earlier stream were lost.
@@ -46,9 +69,22 @@ fn get_loss_record_key(stream: StreamId) -> String {
 /// Fails with `Corruption` if `manifest` names a stream whose loss record exists.
 #[lantern_runtime::boxed_future]
 pub async fn check_loss_record(bucket: &Bucket, manifest: &Manifest) -> Result<(), LogError> {
-    if let Some(key) = manifest.truncated_stream.map(get_loss_record_key)
-        && bucket.contains_key(&key, Priority::Log).await?
-    {
+    match manifest.truncated_stream {
+        Some(stream) => check_stream_loss(bucket, stream).await,
+        None => Ok(()),
+    }
+}
+
+/// Like [`check_loss_record`], but also fails for a `source` that a scan has yet to mark.
+#[lantern_runtime::boxed_future]
+pub async fn check_copy_source(bucket: &Bucket, source: &Manifest) -> Result<(), LogError> {
+    let streams = source.recovered_ends.iter().map(|end| end.stream).chain(source.truncated_stream);
+    try_join_all(streams.map(|stream| check_stream_loss(bucket, stream))).await.map(drop)
+}
+
+async fn check_stream_loss(bucket: &Bucket, stream: StreamId) -> Result<(), LogError> {
+    let key = get_loss_record_key(stream);
+    if bucket.contains_key(&key, Priority::Log).await? {
         let reason = "the tenant was opened without the lost segments that this object names, and may lack acknowledged commits; replace the tenant from a backup, or delete this object to accept the loss";
         return Err(LogError::new_corruption(key, reason));
     }
@@ -56,22 +92,106 @@ pub async fn check_loss_record(bucket: &Bucket, manifest: &Manifest) -> Result<(
 }
 
 impl Log {
+    pub(crate) fn create_recovered_end(&self, stream: StreamId, slot: Slot) -> RecoveredEnd {
+        let expiry_time = self.0.store.bucket.get_store_time() + RECOVERY_RETENTION;
+        RecoveredEnd { stream, slot, expiry_time_seconds: expiry_time.as_secs() }
+    }
+
+    /// Adds those of `ends` that `manifest` lacks, and drops the expired ones.
+    pub(crate) fn add_recovered_ends(&self, manifest: &mut Manifest, ends: &[RecoveredEnd]) {
+        for end in ends {
+            if !manifest.recovered_ends.contains(end) {
+                manifest.recovered_ends.push(*end);
+            }
+        }
+        let now_seconds = self.0.store.bucket.get_store_time().as_secs();
+        manifest.recovered_ends.retain(|end| now_seconds <= end.expiry_time_seconds);
+    }
+
     /// Remembers that the tenant of `manifest` is opened with the records of `stream` before `end`.
     pub(crate) fn record_recovery(&self, manifest: &Manifest, stream: StreamId, end: Slot) {
-        let mut recoveries = self.0.recoveries.lock();
-        let tenants = recoveries.entry((stream, end)).or_default();
-        tenants.expiry_time = self.0.runtime.now() + RECOVERY_RETENTION;
+        let (mut recoveries, now) = (self.0.recoveries.lock(), self.0.runtime.now());
+        let tenants = recoveries.entry((stream, end)).or_insert_with(|| RecoveredTenants {
+            expiry_time: Duration::ZERO,
+            names: BTreeSet::new(),
+            first_recovery_time: now,
+            next_scan: None,
+        });
+        tenants.expiry_time = now + RECOVERY_RETENTION;
         tenants.names.insert(manifest.tenant.clone());
     }
 
-    /// Makes late evidence about the recoveries of `source` also apply to its copy `target`. If that
-    /// evidence changes the tombstone that reserves `target`, the copy's creation fails.
+    /// Makes late evidence about the recoveries of `source` mark its copy `target` without waiting for a
+    /// scan. If that evidence changes the tombstone that reserves `target`, the copy's creation fails.
     pub fn record_recovered_copy(&self, source: &TenantName, target: &TenantName) {
         for tenants in self.0.recoveries.lock().values_mut() {
             if tenants.names.contains(source) {
                 tenants.names.insert(target.clone());
             }
         }
+    }
+
+    /// Like [`Self::reserve_name`], as the last step before a copy of `source` replaces `tombstone`. Late
+    /// evidence about `source` then also marks the returned tombstone, or the tenant that has replaced it.
+    #[lantern_runtime::boxed_future]
+    pub async fn reserve_copy(
+        &self,
+        source: &Manifest,
+        tombstone: &StoredManifest,
+        min_position: Position,
+    ) -> Result<StoredManifest, LogError> {
+        let mut tombstone = tombstone.clone();
+        self.add_recovered_ends(&mut tombstone.manifest, &source.recovered_ends);
+        let reserved =
+            self.reserve_name(&tombstone.tenant, Some(&tombstone), min_position, Epoch(0)).await?;
+        self.record_recovered_copy(&source.tenant, &reserved.tenant);
+        check_copy_source(&self.0.store.bucket, source).await?;
+        Ok(reserved)
+    }
+
+    /// Runs the scans that are due, and adds the tenants that they find to [`Self::list_late_losses`].
+    /// It makes no request unless this process has stored a loss.
+    #[lantern_runtime::boxed_future]
+    pub async fn scan_for_late_losses(&self) {
+        let (now, mut scans) = (self.0.runtime.now(), Vec::new());
+        for (&(stream, end), tenants) in self.0.recoveries.lock().iter_mut() {
+            if let Some((_, interval)) = tenants.next_scan.filter(|(time, _)| *time <= now) {
+                tenants.next_scan = Some((now + interval, interval * 4));
+                scans.push((stream, end, tenants.first_recovery_time));
+            }
+        }
+        for (stream, end, recovery_time) in scans {
+            if let Err(error) = self.scan_manifests(stream, end, recovery_time).await {
+                tracing::warn!(%stream, %error, "a scan for the tenants of a loss record is incomplete");
+            }
+        }
+    }
+
+    /// Finds the manifests that depend on `end` and have no mark. None is older than `recovery_time`.
+    async fn scan_manifests(
+        &self,
+        stream: StreamId,
+        end: Slot,
+        recovery_time: Duration,
+    ) -> Result<(), LogError> {
+        let (bucket, key) = (&self.0.store.bucket, get_loss_record_key(stream));
+        // Without the record, the operator has accepted the loss.
+        let Some(record) = bucket.get_metadata(&key, Priority::Scan).await? else { return Ok(()) };
+        // The record's time is on the clock that dates the manifests, and is not after the present.
+        let max_age = self.0.runtime.now().saturating_sub(recovery_time) + SCAN_TIME_MARGIN;
+        let min_time_seconds = record.modification_time_seconds.saturating_sub(max_age.as_secs());
+        let names = list_changed_tenants(bucket, min_time_seconds).await?;
+        let results = visit_tenants(Vec::from_iter(names), |name| async move {
+            if let Some(manifest) = self.scan_manifest(&name).await?
+                && manifest.truncated_stream.is_none()
+                && manifest.recovered_ends.iter().any(|old| (old.stream, old.slot) == (stream, end))
+                && let Some(tenants) = self.0.recoveries.lock().get_mut(&(stream, end))
+            {
+                tenants.names.insert(name);
+            }
+            Ok(())
+        });
+        results.await.into_iter().collect()
     }
 
     /// Returns the recovered tenants whose stream is now known to have been longer. It makes no request.
@@ -104,6 +224,9 @@ impl Log {
         if !store.bucket.contains_key(&key, Priority::Log).await? {
             store.bucket.create(&key, text.into_bytes(), Priority::Log).await?;
         }
+        if let Some(tenants) = self.0.recoveries.lock().get_mut(&(*stream, slots.start)) {
+            tenants.next_scan.get_or_insert((self.0.runtime.now(), FIRST_SCAN_INTERVAL));
+        }
         let mut current = match self.read_manifest(tenant).await {
             // That tenant already reports corruption.
             Err(LogError::Corruption { .. }) => None,
@@ -112,7 +235,10 @@ impl Log {
         while let Some(manifest) =
             current.as_ref().filter(|manifest| manifest.truncated_stream.is_none())
         {
-            let next = Manifest { truncated_stream: Some(*stream), ..manifest.manifest.clone() };
+            let mut next =
+                Manifest { truncated_stream: Some(*stream), ..manifest.manifest.clone() };
+            // The mark replaces the entry, so a purge or an accepted loss leaves nothing for a later scan.
+            next.recovered_ends.retain(|end| end.stream != *stream);
             match store.write_manifest(Some(manifest), next, Priority::Log).await? {
                 ManifestWrite::Won(written) => {
                     current = Some(written);

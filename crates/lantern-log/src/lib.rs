@@ -95,9 +95,11 @@ pub use ids::{
     MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_blob_prefix,
     get_manifest_key, parse_manifest_key, parse_pack_key, parse_slot_key,
 };
-pub use late_evidence::{LateLoss, check_loss_record};
+pub use late_evidence::{LateLoss, check_copy_source, check_loss_record};
 pub use log::{Log, LogCounters, LogOptions};
-pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
+pub use manifest::{
+    Binding, Extent, Manifest, ManifestState, NodeIdentity, RecoveredEnd, StoredManifest,
+};
 pub use mutation::is_mutation_active;
 pub use policy::{FlushPolicy, READ_COST, RequestRates};
 pub use queue::{StreamTail, TenantTail, UnconfirmedRecord};

@@ -50,6 +50,15 @@ pub struct Extent {
     pub last_position: Position,
 }
 
+/// The slot that a takeover took for the end of a shared stream. Late evidence can contradict it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveredEnd {
+    pub stream: StreamId,
+    pub slot: Slot,
+    /// The store's Unix time after which an open or a copy drops this entry.
+    pub expiry_time_seconds: u64,
+}
+
 /// One version of a tenant's manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -70,6 +79,10 @@ pub struct Manifest {
     /// [`crate::check_loss_record`].
     #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Option::is_none")]
     pub truncated_stream: Option<StreamId>,
+    /// The recent takeovers on which the data of this name depends. A tombstone, the next tenant of the
+    /// name and a copy inherit them.
+    #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Vec::is_empty")]
+    pub recovered_ends: Vec<RecoveredEnd>,
     /// `None` when deleted. A released tenant may name its last owner, as a hint for placement.
     pub owner: Option<NodeIdentity>,
     pub state: ManifestState,

@@ -90,6 +90,7 @@ impl Log {
             incarnation: tombstone.map_or(epoch, |old| old.get_next_incarnation()),
             next_incarnation: None,
             truncated_stream: None,
+            recovered_ends: tombstone.map(|old| old.recovered_ends.clone()).unwrap_or_default(),
             owner: Some(self.0.identity.clone()),
             state: ManifestState::Open,
             binding: Some(create_binding(stream, epoch)?),
@@ -337,6 +338,8 @@ impl Recovered {
             ..claimed.manifest.clone()
         };
         manifest.closed_extents.extend(self.new_extent);
+        let recovered_end = recovered_end.map(|(id, slot)| log.create_recovered_end(id, slot));
+        log.add_recovered_ends(&mut manifest, recovered_end.as_slice());
         let written = match Mutation::OpenWithoutCas.is_active() {
             true => {
                 log.replace_manifest(log.read_manifest(&claimed.tenant).await?.as_ref(), manifest)
@@ -344,8 +347,8 @@ impl Recovered {
             }
             false => log.replace_manifest(Some(&claimed), manifest).await?,
         };
-        if let Some((old_stream, end)) = recovered_end {
-            log.record_recovery(&written, old_stream, end);
+        if let Some(end) = recovered_end {
+            log.record_recovery(&written, end.stream, end.slot);
         }
         if claimed.binding.is_some() {
             log.collect_closed_extents(&claimed, &written);

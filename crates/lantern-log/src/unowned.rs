@@ -52,6 +52,7 @@ impl Log {
                 .and_then(|old| old.next_incarnation)
                 .filter(|next| *next > min_epoch),
             truncated_stream: None,
+            recovered_ends: tombstone.map(|old| old.recovered_ends.clone()).unwrap_or_default(),
             owner: None,
             state: ManifestState::Deleted,
             binding: None,
@@ -131,6 +132,7 @@ impl Log {
             state,
             next_incarnation: None,
             truncated_stream: None,
+            recovered_ends: Vec::new(),
             owner: None,
             binding: None,
             closed_extents: Vec::new(),

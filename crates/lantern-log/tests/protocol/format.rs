@@ -44,6 +44,7 @@ fn generate_manifest() -> impl Strategy<Value = Manifest> {
             incarnation: Epoch(1),
             next_incarnation: None,
             truncated_stream: None,
+            recovered_ends: Vec::new(),
             owner: Some(NodeIdentity { address: "http://node".into(), instance_id: numbers[1] }),
             state: ManifestState::Open,
             binding: Some(binding),

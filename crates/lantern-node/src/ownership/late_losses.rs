@@ -1,4 +1,4 @@
-//! Stops the tenants that this node has recovered before a peer reported the loss of their segments.
+//! Stops the tenants that this node has recovered before a peer reported the loss of their segments, and their copies.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,6 +21,14 @@ impl Ownership {
                 .for_each_concurrent(MAX_CONCURRENT_TENANT_COUNT, |loss| self.report_loss(loss))
                 .boxed()
                 .await;
+        }
+    }
+
+    /// A scan can take minutes, so it does not run in the loop that marks the tenants.
+    pub(super) async fn run_late_loss_scans(self: Arc<Self>) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            self.context.log.scan_for_late_losses().await;
         }
     }
 

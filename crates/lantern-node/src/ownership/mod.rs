@@ -105,6 +105,7 @@ impl Ownership {
         runtime.spawn_critical(Pool::Io, ownership.clone().run_failure_watcher());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_retries());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_late_loss_checks());
+        runtime.spawn_critical(Pool::Io, ownership.clone().run_late_loss_scans());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_request_budget());
         ownership
     }

@@ -10,7 +10,7 @@ use lantern_api::{
     TenantOperation,
 };
 use lantern_history::{encode_copied_state, run_with_reminders};
-use lantern_log::{Manifest, ManifestState, StoredManifest, check_loss_record};
+use lantern_log::{Manifest, ManifestState, StoredManifest, check_copy_source, check_loss_record};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history};
 
@@ -167,7 +167,7 @@ impl Router {
     ) -> Result<Creation, TenantError> {
         let (log, context) = (&self.context.log, self.context.tenant_context.clone());
         let manifest = source.manifest.clone();
-        check_loss_record(self.context.cache.get_bucket(), &manifest).await?;
+        check_copy_source(self.context.cache.get_bucket(), &manifest).await?;
         let target = &copy.target.clone();
         let tombstone = match tombstone {
             Some(tombstone) => tombstone,
@@ -184,9 +184,8 @@ impl Router {
         };
         match self.run_build(target, build).await {
             Ok(state) => {
-                let tombstone = log
-                    .reserve_name(target, Some(&tombstone), checkpoint_position, Epoch(0))
-                    .await?;
+                let tombstone =
+                    log.reserve_copy(&manifest, &tombstone, checkpoint_position).await?;
                 Ok(Creation { state, tombstone: Some(Arc::new(tombstone)) })
             }
             // The source may have been deleted, or its history may have expired.

@@ -6,6 +6,7 @@ use lantern_api::{
     RequestConditions,
     TenantOperation::{self, *},
 };
+use lantern_bucket::FaultProfile;
 use lantern_node::Layout;
 use serde_json::{Value, json};
 
@@ -69,6 +70,25 @@ impl LossScenario {
         let body = json!({"request_id": "copy", "target": TARGET, "position": 5});
         let operation = CopyFrom { source: TENANT.parse().unwrap() };
         self.send_request(TARGET, operation, body).await["error"]["code"].take()
+    }
+
+    /// Returns the error code of the copy.
+    async fn copy_latest_state(&self, source: &str, target: &str) -> Value {
+        let body = json!({"request_id": format!("copy-to-{target}"), "target": target});
+        let operation = CopyFrom { source: source.parse().unwrap() };
+        self.send_request(target, operation, body).await["error"]["code"].take()
+    }
+
+    /// Returns the name of a copy of `source` that the recovering process does not own.
+    async fn copy_to_another_process(&self, source: &str) -> String {
+        for target in (0..10).map(|index| format!("{source}-{index}")) {
+            assert!(self.copy_latest_state(source, &target).await.is_null());
+            let reply = self.cluster.call_operation(self.owner, &target, Describe).await;
+            if reply.owner != Some(self.owner) {
+                return target;
+            }
+        }
+        panic!("the recovering process owns every copy of {source}");
     }
 
     async fn get_error_code(&self, tenant: &str, operation: TenantOperation) -> Value {
@@ -164,13 +184,62 @@ async fn late_evidence_reaches_a_copy() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: the recovering process has not seen the copy")]
 async fn late_evidence_reaches_a_copy_of_a_tenant_that_its_recovering_process_no_longer_owns() {
     let scenario = LossScenario::start_cluster().await;
     scenario.call_operation(TENANT, Delete, json!({})).await;
     assert!(scenario.copy_tenant().await.is_null());
     scenario.deliver_evidence().await;
-    let code = scenario.get_error_code(TARGET, Describe).await;
-    assert!(code.is_null() || code == "corruption", "{code}");
-    assert_eq!(code, "corruption", "known issue: the recovering process has not seen the copy");
+    assert_eq!(scenario.get_error_code(TARGET, Describe).await, "corruption");
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_reaches_a_copy_between_other_processes_although_listings_lag() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.cluster.start_nodes(3..6).await;
+    scenario.cluster.create_tenant(scenario.owner, "unrelated").await;
+    let profile = FaultProfile { listing_lag_ms: 60_000.0, ..FaultProfile::STANDARD };
+    scenario.cluster.store.set_profile(profile);
+    let source = scenario.copy_to_another_process(TENANT).await;
+    let target = scenario.copy_to_another_process(&source).await;
+    scenario.call_operation(&source, Delete, json!({"purge": true})).await;
+    let key = scenario.deliver_evidence().await;
+    assert_eq!(scenario.copy_latest_state(&target, TARGET).await, "corruption");
+    sleep_seconds(90).await;
+    assert_eq!(scenario.get_error_code(&target, Describe).await, "corruption");
+    scenario.call_operation("unrelated", Describe, json!({})).await;
+
+    scenario.accept_loss(&key).await;
+    scenario.call_operation(&target, Describe, json!({})).await;
+    sleep_seconds(300).await;
+    assert_eq!(scenario.cluster.store.inspect_keys("losses/"), Vec::<String>::new());
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_reaches_an_undeleted_copy_of_a_purged_copy() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.call_operation(TENANT, Delete, json!({})).await;
+    assert!(scenario.copy_tenant().await.is_null());
+    assert!(scenario.copy_latest_state(TARGET, "second").await.is_null());
+    scenario.call_operation(TARGET, Delete, json!({"purge": true})).await;
+    scenario.call_operation("second", Delete, json!({})).await;
+    scenario.call_operation("second", Restore, json!({"request_id": "undelete"})).await;
+    scenario.deliver_evidence().await;
+    assert_eq!(scenario.get_error_code("second", Describe).await, "corruption");
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_reaches_a_copy_in_progress() {
+    for delay_ms in (0..1000).step_by(50) {
+        let scenario = LossScenario::start_cluster().await;
+        scenario.call_operation(TENANT, Delete, json!({})).await;
+        let evidence = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            scenario.deliver_evidence().await
+        };
+        let (mut code, _) = tokio::join!(scenario.copy_tenant(), evidence);
+        if code.is_null() {
+            code = scenario.get_error_code(TARGET, Describe).await;
+        }
+        assert_eq!(code, "corruption", "evidence after {delay_ms} ms");
+    }
 }
