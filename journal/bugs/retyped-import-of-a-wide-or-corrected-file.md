@@ -10,5 +10,4 @@
 
 **Cost.** Up to 257 ids are looked up for each record that holds such a value, which in a dense table are four records instead of one.
 
-**Still open.** If a correction has narrowed a type, and those four rows are deleted or edited too, the other rows are stored twice: `test_narrower_type_duplicates_no_released_row_after_deleted_ones` is an expected failure.
-A change of over eight columns that neither extreme covers is missed too, and has no test. Nothing records the types or the release of an import, so a complete check would hash every combination for every record, in each import into a tenant with rows.
+**What remained.** A narrower type was missed if those four rows were deleted or edited too, and so was a change of over eight columns that neither extreme covers. [The stored rows](retyped-import-after-four-deleted-rows.md) now cover most of both.
