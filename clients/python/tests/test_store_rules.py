@@ -296,3 +296,145 @@ def test_langchain_store_keeps_a_document_whose_field_is_declared_during_the_cal
         with pytest.raises(ValueError, match="belongs to a row that is not this store's"):
             store.add_texts(["own"], ids=["shared"])
     assert {row_id: fields["text"] for row_id, fields in read_fields(tenant).items()} == {"shared": "other"}
+
+
+@pytest.fixture
+def import_tenant(cluster, tmp_path, monkeypatch):
+    """A function that exports a tenant and returns its import, which has the same rows but has dropped no field."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+
+        def import_tenant(tenant):
+            path, name = tmp_path / "export.jsonl", f"{tenant.name}-imported"
+            run_lantern("export", "--url", cluster.urls[0], "--tenant", tenant.name, path)
+            run_lantern("import", "--url", cluster.urls[0], "--tenant", name, path)
+            return client.get_tenant(name)
+
+        yield import_tenant
+
+
+def test_langchain_store_takes_over_documents_by_id_after_an_import(tenant, import_tenant):
+    LangChainStore(tenant).add_ids(["a", "b", "c"])
+    tenant.drop_field("embedding")
+    tenant = import_tenant(tenant)
+    store = langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="embedding_2")
+    store.delete(["a"])
+    assert list(read_fields(tenant)) == ["b", "c"]
+    ids = store.add_texts(["first", "second", "third"], ids=[None, "b", None], batch_size=2)
+    texts = {row_id: fields["text"] for row_id, fields in read_fields(tenant).items()}
+    assert texts == {ids[0]: "first", "b": "second", ids[2]: "third", "c": "c"}
+
+
+def test_langchain_takeover_keeps_a_document_that_is_written_after_the_schema_was_read(tenant, monkeypatch):
+    langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="dropped").add_texts(["old"], ids=["shared"])
+    tenant.drop_field("dropped")
+    store, describe = langchain.LanternVectorStore(tenant, EMBEDDINGS), tenant.describe
+
+    def describe_before_other_store():
+        monkeypatch.setattr(tenant, "describe", describe)
+        description = describe()
+        langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="dropped").add_texts(["other"], ids=["shared"])
+        return description
+
+    monkeypatch.setattr(tenant, "describe", describe_before_other_store)
+    with pytest.raises(ValueError, match="belongs to a row that is not this store's"):
+        store.add_texts(["own"], ids=["shared"])
+    assert read_fields(tenant)["shared"]["text"] == "other"
+
+
+def test_langchain_takeover_with_an_unknown_outcome_saves_each_document_once(tenant, proxy, proxied_tenant):
+    LangChainStore(tenant).add_ids(["a"])
+    tenant.drop_field("embedding")
+    store = langchain.LanternVectorStore(proxied_tenant, EMBEDDINGS, vector_field="embedding_2")
+    proxy.is_delayed = lambda body: b'"$version"' in body
+    with pytest.raises(UnknownOutcomeError):
+        store.add_texts(["replaced", "new"], ids=["a", None])
+    proxy.is_delayed = lambda body: False
+    proxy.deliver_commits()
+    assert len(read_fields(tenant)) == 2
+    store.add_texts(["replaced", "new"], ids=["a", None])
+    assert sorted(fields["text"] for fields in read_fields(tenant).values()) == ["new", "replaced"]
+
+
+@pytest.mark.parametrize(
+    ("metadata_field", "other_fields"),
+    [
+        ("metadata", {"metadata": {}}),
+        (None, {"year": 2020}),
+        pytest.param(
+            "metadata",
+            {"year": 2020},
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the row equals one that no store has written"
+            ),
+        ),
+    ],
+)
+def test_langchain_deletion_keeps_a_document_of_release_0_4_0_after_an_import(
+    tenant, import_tenant, metadata_field, other_fields
+):
+    tenant.put_schema({"vectors": {"dropped": {"dimensions": 2}}, "text": {"text": {}}})
+    tenant.load([{"id": "other", "text": "log", "dropped": [1, 0], **other_fields}])
+    langchain.LanternVectorStore(tenant, EMBEDDINGS).add_texts(["log"], ids=["own"])
+    tenant.drop_field("dropped")
+    tenant = import_tenant(tenant)
+    store = langchain.LanternVectorStore(tenant, EMBEDDINGS, metadata_field=metadata_field)
+    with pytest.raises(ValueError, match="filter matches the row 'other'"):
+        store.delete(filter={"text": "log"})
+    assert list(read_fields(tenant)) == ["other", "own"]
+    store.delete(["own"], filter={"text": "log"})
+    assert list(read_fields(tenant)) == ["other"]
+
+
+def test_langchain_store_deletes_its_documents_of_release_0_4_0_after_an_import(tenant, import_tenant):
+    tenant.put_schema({"vectors": {"embedding": {"dimensions": 2}}, "text": {"text": {}}})
+    tenant.load({"id": row_id, "text": row_id, "metadata": {}, "embedding": [1, 0]} for row_id in "abc")
+    tenant = import_tenant(tenant)
+    store = langchain.LanternVectorStore(tenant, EMBEDDINGS)
+    store.delete(filter={"text": "a"})
+    store.delete(["b"])
+    assert list(read_fields(tenant)) == ["c"]
+
+
+@pytest.mark.parametrize(
+    ("is_from_old_release", "is_imported"),
+    [
+        (False, True),
+        (True, False),
+        pytest.param(
+            True,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the row equals that of an entity without a vector"
+            ),
+        ),
+    ],
+)
+def test_entity_search_reports_a_dropped_vector(tenant, import_tenant, is_from_old_release, is_imported):
+    store = LanternPropertyGraphStore(tenant)
+    store.upsert_nodes([EntityNode(name="old", embedding=[1, 0]), EntityNode(name="bare")])
+    if is_from_old_release:
+        fields = {"node_type": "entity", "label": "entity", "text": "old", "properties": {}, "embedding": [1, 0]}
+        tenant.load([{"id": "old", **fields}])
+    tenant.drop_field("embedding")
+    store.upsert_nodes([EntityNode(name="new", embedding=[1, 1, 0])])
+    if is_imported:
+        store = LanternPropertyGraphStore(import_tenant(tenant))
+    query = VectorStoreQuery([1, 0, 0], 10)
+    with pytest.raises(ValueError, match="the entity 'old' has no vector"):
+        store.vector_query(query)
+    store.upsert_nodes([EntityNode(name="old", embedding=[1, 0, 0])])
+    assert [node.id for node in store.vector_query(query)[0]] == ["old", "new"]
+
+
+def test_langchain_deletion_keeps_a_document_of_release_0_4_0_that_is_imported_during_the_call(tenant, monkeypatch):
+    store, read_rows = LangChainStore(tenant), langchain.read_rows
+    store.add_ids(["own"])
+
+    def read_rows_after_import(*arguments):
+        tenant.load([{"id": "other", "text": "own", "metadata": {}}])
+        return read_rows(*arguments)
+
+    monkeypatch.setattr(langchain, "read_rows", read_rows_after_import)
+    store.store.delete(filter={"text": "own"})
+    assert list(read_fields(tenant)) == ["other"]

@@ -30,6 +30,10 @@ LLAMA_INDEX_ROWS: Filter = {"$or": [VECTOR_NODE_ROWS, GRAPH_NODE_ROWS]}
 OWNER_FIELD = "_langchain_store"
 
 
+class ForeignRowError(ValueError):
+    """A commit has written nothing, because one of its ids belongs to a row that fails the owner filter."""
+
+
 def has_llama_index_fields(fields: Mapping[str, Any]) -> bool:
     """Returns whether a row with `fields` and a text could match `LLAMA_INDEX_ROWS`."""
     is_vector_node = isinstance(fields.get("node"), Mapping) and "_node_type" in fields["node"]
@@ -116,7 +120,7 @@ class StoreWriter:
     def upsert_rows(
         self, owner_filter: Filter, rows: Sequence[tuple[str, Mapping[str, Any]]], request_id: str | None = None
     ) -> None:
-        """Commits up to `MAX_UPSERT_COUNT` ids with their fields, or raises `ValueError` if one is not the owner's."""
+        """Commits up to `MAX_UPSERT_COUNT` ids with their fields, or raises `ForeignRowError`."""
         foreign_rows = _restrict_filter({"$not": owner_filter}, [row_id for row_id, _ in rows])
         # With `max_rows=0` this deletes nothing, and a match aborts the commit.
         transaction = Transaction(request_id).delete_where(foreign_rows, max_rows=0)
@@ -132,7 +136,7 @@ class StoreWriter:
             with contextlib.suppress(LanternError, IndexError):
                 subject = f"the id {sample_rows(self._tenant, foreign_rows, 1)[0]['id']!r}"
             advice = "use another id, or give this store a tenant of its own"
-            raise ValueError(f"{subject} belongs to a row that is not this store's; {advice}") from error
+            raise ForeignRowError(f"{subject} belongs to a row that is not this store's; {advice}") from error
 
     def commit_barrier(self, filter: Filter) -> None:
         """Precedes the reads that select what to delete. A late commit of a failed call is then visible or refused."""

@@ -19,6 +19,7 @@ from ._load_commits import FINAL_ERROR_CODES, is_generation_error
 from ._store_rows import (
     MAX_UPSERT_COUNT,
     OWNER_FIELD,
+    ForeignRowError,
     StoreWriter,
     collect_ids,
     count_rows,
@@ -172,7 +173,25 @@ class LanternVectorStore(VectorStore):
         documents = [(self._tenant.name, self._vector_field, fields) for fields in rows]
         # By document index, the generated ids in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_ids: dict[int, UnconfirmedId] = {}
-        saved_count, id_filter = 0, self._create_id_filter(writer)
+        saved_count, id_filter = 0, self._owner_filter
+
+        def commit_documents(indexes: range, batch: Sequence[tuple[str, Mapping[str, Any]]], filter: Filter) -> None:
+            request_id = generate_request_id()
+            new_indexes = [index for index in indexes if not ids[index] and index not in unconfirmed_ids]
+            for index in new_indexes:
+                unconfirmed_ids[index] = UnconfirmedId(row_ids[index], request_id)
+            try:
+                writer.upsert_rows(filter, batch, request_id)
+            except (LanternError, ForeignRowError) as error:
+                if isinstance(error, LanternError):
+                    error.details["ids"] = row_ids
+                if isinstance(error, LanternError) and error.outcome == "unknown":
+                    error.add_note(RETRY_ADVICE)
+                else:
+                    for index in new_indexes:
+                        del unconfirmed_ids[index]
+                raise
+
         try:
             may_have_committed = functools.cache(self._may_have_committed)
             for index, document in enumerate(documents):
@@ -185,20 +204,12 @@ class LanternVectorStore(VectorStore):
                     (row_ids[index], {**rows[index], self._vector_field: np.asarray(vector, dtype=float)})
                     for index, vector in zip(indexes, vectors, strict=True)
                 ]
-                request_id = generate_request_id()
-                new_indexes = [index for index in indexes if not ids[index] and index not in unconfirmed_ids]
-                for index in new_indexes:
-                    unconfirmed_ids[index] = UnconfirmedId(row_ids[index], request_id)
                 try:
-                    writer.upsert_rows(id_filter, batch, request_id)
-                except LanternError as error:
-                    error.details["ids"] = row_ids
-                    if error.outcome == "unknown":
-                        error.add_note(RETRY_ADVICE)
-                    else:
-                        for index in new_indexes:
-                            del unconfirmed_ids[index]
-                    raise
+                    commit_documents(indexes, batch, id_filter)
+                except ForeignRowError:
+                    # `_create_id_filter` waits for the bucket, so only a call that has met such a row runs it.
+                    id_filter = self._create_id_filter()
+                    commit_documents(indexes, batch, id_filter)
                 for index in indexes:
                     unconfirmed_ids.pop(index, None)
                 saved_count = indexes.stop
@@ -221,7 +232,7 @@ class LanternVectorStore(VectorStore):
             raise ValueError("delete() needs either delete_all=True, or else ids or a filter that is not empty")
         ids = None if ids is None else collect_ids(ids)
         writer = StoreWriter(self._tenant)
-        owner_filter = self._owner_filter if ids is None else self._create_id_filter(writer)
+        owner_filter = self._owner_filter if ids is None else self._create_id_filter()
         selection = owner_filter if delete_all or filter is None else {"$and": [owner_filter, filter]}
         if ids is None:
             writer.commit_barrier(selection)
@@ -352,10 +363,8 @@ class LanternVectorStore(VectorStore):
         if self._vector_field not in vector_fields:
             raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(vector_fields)}")
 
-    def _create_id_filter(self, writer: StoreWriter) -> Filter:
-        """Returns the filter of the rows that `writer` may replace or delete if the caller names their ids."""
-        if not writer.commits.generation.generation:
-            return self._owner_filter
+    def _create_id_filter(self) -> Filter:
+        """Returns the filter of the rows that this store may replace or delete if the caller names their ids."""
         try:
             orphaned_rows = match_orphaned_rows(*self._schema.read_vector_fields_with_position())
         except LanternError as error:
@@ -370,19 +379,24 @@ class LanternVectorStore(VectorStore):
 
         Such a row may be unrelated to any store, so `delete_all` keeps it. If it has another vector, it may be a
         document that another store wrote up to release 0.4.0, so a filter keeps it too. If it has none and a field
-        was dropped, it can be a document of either store, and this raises `ValueError`.
+        was dropped, it can be a document of either store, and this raises `ValueError`. An export omits the drops, so
+        a row with every other field that this store writes raises that error whatever `drop_generation` is.
         """
         alternatives: list[Filter] = [{name: {"$exists": True}} for name in (OWNER_FIELD, self._vector_field)]
         if not delete_all:
             absent_names = [OWNER_FIELD, *self._schema.read_vector_fields()]
             has_no_owner: Filter = {name: {"$exists": False} for name in absent_names}
-            if drop_generation and (rows := sample_rows(self._tenant, {"$and": [selection, has_no_owner]}, 1)):
+            ambiguous_rows = dict(has_no_owner)
+            if not drop_generation and self._metadata_field is not None:
+                ambiguous_rows[self._metadata_field] = {"$exists": True}
+            if rows := sample_rows(self._tenant, {"$and": [selection, ambiguous_rows]}, 1):
                 raise ValueError(
-                    f"filter matches the row {rows[0]['id']!r}, which has no vector and may have been another store's "
-                    "if a field was dropped, which a change of settings resembles; "
+                    f"filter matches the row {rows[0]['id']!r}, which has neither a vector nor {OWNER_FIELD!r}, "
+                    "so it may be another store's document whose vector field was dropped; "
                     "pass the ids to delete, or add this store's documents again"
                 )
-            alternatives.append(has_no_owner)
+            # An import can write another ambiguous row after that query.
+            alternatives.append({**has_no_owner, "$not": ambiguous_rows})
         return {"$and": [selection, {"$or": alternatives}]}
 
     def _check_filter_paths(self, filter: Filter) -> None:

@@ -26,7 +26,7 @@ from .._store_rows import (
     split_ids,
 )
 from ..types import Edge, EdgesQuery, Filter, Row
-from ._filters import create_property_filter
+from ._filters import LIST_KEYS_FIELD, create_property_filter
 from ._row_store import TEXT_FIELD, TEXT_MODES, VECTOR_FIELD, NewRow, RowStore
 
 # An entity that is written without a vector has this field, which tells it from one whose vector was dropped.
@@ -158,7 +158,11 @@ class LanternPropertyGraphStore(PropertyGraphStore):
             return next((row["id"] for row in sample_rows(self.client, self._rows.create_filter(*members), 1)), None)
 
         lost_vector: Filter = {name: {"$exists": False} for name in (VECTOR_FIELD, OMITTED_VECTOR_FIELD)}
-        if self._rows.schema.has_dropped_field and (node_id := find_id(*filters, lost_vector)) is not None:
+        if not self._rows.schema.has_dropped_field:
+            # Release 0.4.0 wrote neither `OMITTED_VECTOR_FIELD` nor `LIST_KEYS_FIELD`, so only the tenant's drops show
+            # that one of its entities may have lost a vector. A later row shows it by itself, also after an import.
+            lost_vector = {**lost_vector, LIST_KEYS_FIELD: {"$exists": True}}
+        if (node_id := find_id(*filters, lost_vector)) is not None:
             raise ValueError(
                 f"the entity {node_id!r} has no vector, which a drop of the field may have removed; pass the entities "
                 "with their embeddings to upsert_nodes(), or build the index in a new tenant"
