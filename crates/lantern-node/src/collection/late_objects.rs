@@ -17,6 +17,10 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// missing, as after an upgrade, or damaged, a sweep is due at once.
 const SWEPT_DAY_KEY: &str = "cluster/swept-day";
 
+/// A sweep only schedules most of its deletions, which start within 135 s. A crash before this time
+/// has passed repeats the sweep.
+const SCHEDULED_DELETION_TIME: Duration = Duration::from_secs(200);
+
 /// The delay after an incomplete sweep doubles this often, so a lasting failure costs a few sweeps a day.
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 
@@ -98,6 +102,7 @@ impl Collector {
             return Ok(None);
         }
         if let Some(day) = progress.day {
+            tokio::time::sleep(SCHEDULED_DELETION_TIME).await;
             self.store_json(SWEPT_DAY_KEY, &day).await.map_err(create_retryable_error)?;
         }
         Ok(progress.day)

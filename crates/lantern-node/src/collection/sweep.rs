@@ -43,8 +43,9 @@ pub(super) struct SweepProgress {
     /// Whether a page had [`SweepResult::may_have_orphans`].
     #[serde(default)]
     may_have_orphans: bool,
-    /// The UTC day, counted from 1970, on which a daily sweep started. Release 0.4.0 does not store it.
-    #[serde(default)]
+    /// The UTC day, counted from 1970, on which this process started a daily sweep. A resumed sweep
+    /// completes no day, because the earlier process may have stopped before the deletions of its pages.
+    #[serde(skip)]
     pub day: Option<u64>,
 }
 

@@ -155,6 +155,49 @@ async fn daily_sweep_follows_a_midnight_without_nodes_and_a_crash_during_its_fir
 }
 
 #[lantern_virtual_time::test]
+async fn crash_after_the_end_of_a_daily_sweep_leaves_no_late_run_of_a_purged_tenant() {
+    const ORPHAN_KEY: &str = "runs/tenant/1-late";
+    let tenant = TestTenant::start(0).await;
+    let (cluster, store) = (&tenant.cluster, &tenant.cluster.store);
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    sleep_seconds(2 * ERASURE_SECONDS).await;
+    cluster.drain_and_stop_node(0).await;
+    store.overwrite_object(ORPHAN_KEY, Some("late".into()));
+    store.overwrite_object(SWEPT_DAY_KEY, None);
+    cluster.start_nodes([0]).await;
+    let wait_for_sweep = async {
+        while store.inspect_object(SWEPT_DAY_KEY).is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(ERASURE_SECONDS), wait_for_sweep)
+        .await
+        .unwrap();
+    tenant.crash_node().await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert_eq!(store.inspect_object(ORPHAN_KEY), None);
+}
+
+/// The process that stored the progress may have stopped before the deletions of the pages in it.
+#[lantern_virtual_time::test]
+async fn resumed_daily_sweep_is_followed_by_a_whole_one() {
+    const ORPHAN_KEY: &str = "runs/tenant/1-late";
+    let tenant = TestTenant::start(0).await;
+    let (cluster, store) = (&tenant.cluster, &tenant.cluster.store);
+    sleep_seconds(300).await;
+    cluster.drain_and_stop_node(0).await;
+    store.overwrite_object(ORPHAN_KEY, Some("late".into()));
+    store.overwrite_object(SWEPT_DAY_KEY, None);
+    let day = cluster.runtime.get_unix_time().as_secs() / DAY_SECONDS;
+    let progress = json!({"last_name": "u", "tenant_count": 1, "has_failed": false, "day": day});
+    store.overwrite_object("cluster/sweep", Some(progress.to_string().into()));
+    cluster.start_nodes([0]).await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert_eq!(store.inspect_object(ORPHAN_KEY), None);
+    assert!(store.inspect_object(SWEPT_DAY_KEY).is_some());
+}
+
+#[lantern_virtual_time::test]
 async fn daily_sweep_is_repeated_after_an_unreadable_manifest() {
     const ORPHAN_KEY: &str = "runs/tenant/1-late";
     let tenant = TestTenant::start(0).await;
