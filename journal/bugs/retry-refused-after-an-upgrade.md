@@ -8,4 +8,4 @@
 
 **Tests.** `retry_gets_its_first_outcome_although_it_is_no_longer_valid`, and with the earlier release's program `test_retry_of_a_commit_that_is_no_longer_valid_gets_its_outcome`.
 
-**Limit.** A body that no longer parses has no fingerprint, and is still refused; `resolve` returns its outcome. So new rules for commits belong in `validate`, and not in the parser.
+**Limit.** A body that no longer parses has no fingerprint, so it gets [an unknown outcome](unparsable-retry-was-refused.md), which `resolve` settles. So new rules for commits belong in `validate`, and not in the parser.

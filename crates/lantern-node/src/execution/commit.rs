@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{ApiError, CommitRequest, TenantOperation, Validate, check_request_id};
+use lantern_api::{
+    ApiError, CommitRequest, ErrorCode, Outcome, TenantOperation, Validate, check_request_id,
+};
 use lantern_scheduler::{Class, MemoryAccount, Reservation};
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 use serde::Deserialize;
@@ -26,6 +28,18 @@ struct UnvalidatedCommit(CommitRequest);
 impl Validate for UnvalidatedCommit {
     fn validate(&self) -> Result<(), ApiError> {
         check_request_id(&self.0.request_id)
+    }
+}
+
+/// Parses any body that has a valid request id.
+#[derive(Deserialize)]
+struct CommitId {
+    request_id: String,
+}
+
+impl Validate for CommitId {
+    fn validate(&self) -> Result<(), ApiError> {
+        check_request_id(&self.request_id)
     }
 }
 
@@ -89,13 +103,37 @@ impl Executor {
     }
 
     async fn sequence_commit(&self, tenant: &Tenant, request: &NodeRequest) -> SequencingResult {
-        let (UnvalidatedCommit(commit), reservation) = self.admission.parse_body(request)?;
+        let (UnvalidatedCommit(commit), reservation) = match self.admission.parse_body(request) {
+            Ok(parsed) => parsed,
+            Err(error) => {
+                return Err(self.qualify_parse_error(tenant, request, error).await?.into());
+            }
+        };
         // An earlier release may have accepted this commit, and a request id has only one outcome.
         if let Err(error) = commit.validate() {
             return Ok((tenant.replay_commit(&commit).await?.ok_or(error)?, reservation));
         }
         let drop_generation = get_drop_generation(request);
         Ok((tenant.sequence_commit(commit, drop_generation, &request.body).await?, reservation))
+    }
+
+    /// An earlier release may have applied a body that no longer parses. Such a body cannot be compared
+    /// with the record of its request id, so its outcome is unknown if there is one.
+    #[lantern_runtime::boxed_future]
+    async fn qualify_parse_error(
+        &self,
+        tenant: &Tenant,
+        request: &NodeRequest,
+        mut error: ApiError,
+    ) -> Result<ApiError, TenantError> {
+        if error.code == ErrorCode::InvalidRequest
+            && let Ok((CommitId { request_id }, _)) = self.admission.parse_body(request)
+            && tenant.has_request_record(&request_id).await?
+        {
+            error.message += "; request_id has an earlier outcome, which resolve returns";
+            error.outcome = Outcome::Unknown;
+        }
+        Ok(error)
     }
 }
 

@@ -356,6 +356,25 @@ async fn retry_gets_its_first_outcome_although_it_is_no_longer_valid() {
     cluster.assert_unchanged(other, &position).await;
 }
 
+/// Releases 0.1.0 and 0.1.1 accepted a `label` of `null`.
+#[lantern_virtual_time::test]
+async fn retry_that_no_longer_parses_is_not_reported_as_refused() {
+    let (cluster, _, other) = start_cluster().await;
+    let position = cluster.commit_row(other, TENANT, "a").await.body["position"].clone();
+    let used_id = create_commit("a")["request_id"].clone();
+    for (request_id, outcome) in [(used_id, "unknown"), (json!("unused"), "refused")] {
+        let operations = json!([{"op": "delete_edges", "source": "a", "label": null}]);
+        let commit = json!({"request_id": request_id, "operations": operations});
+        let reply = cluster.send_request(other, TENANT, Commit, &commit).await.unwrap().body;
+        let error = &reply["error"];
+        assert_eq!(
+            (&error["code"], &error["outcome"]),
+            (&json!("invalid_request"), &json!(outcome))
+        );
+    }
+    cluster.assert_unchanged(other, &position).await;
+}
+
 #[lantern_virtual_time::test]
 async fn first_forwarded_commit_after_a_recreation_survives_the_pause_of_the_owner() {
     let (cluster, owner, other) = start_cluster().await;

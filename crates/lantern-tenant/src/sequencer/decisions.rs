@@ -92,6 +92,10 @@ impl Sequencer {
         Ok(decision.get_status())
     }
 
+    pub async fn has_request_record(&self, id: &str) -> Result<bool> {
+        Ok(self.look_up_id(id).await?.is_some())
+    }
+
     /// Returns the record of the request `id`, which may be unconfirmed.
     pub(super) async fn look_up_id(&self, id: &str) -> Result<Option<Decision>> {
         let result = self.find_decision(id, &RequestKey::new(id), None).await;

@@ -44,6 +44,12 @@ impl Tenant {
         self.engine.sequencer.replay_commit(request).await
     }
 
+    /// Returns whether `request_id` has a record, which may be unconfirmed.
+    #[lantern_runtime::boxed_future]
+    pub async fn has_request_record(&self, request_id: &str) -> Result<bool> {
+        self.engine.sequencer.has_request_record(request_id).await
+    }
+
     /// The second half of [`Self::commit`], which waits for the bucket.
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
         self.engine.sequencer.confirm_commit(commit).await
