@@ -4,9 +4,16 @@
 //! transfers take their target latency. An attempt whose bytes have stopped is
 //! [overdue](crate::overdue) and presumed lost. Several in a row *stall* the link: each priority then
 //! sends one attempt at a time, and the window restarts from the first that succeeds.
-//! journal/bucket-scheduler.md has the alternatives.
+//!
+//! A latency includes the [local delay](crate::progress), in which the attempt waits for a thread of this
+//! process. The transfers of queries, warming and merges should yield to that as to a full link. Those that
+//! commits and checkpoints wait for must not: commits would be refused, and their retries would keep the
+//! threads busy. So there are two windows, which differ only in whether they count the local delay.
+//! journal/bucket-scheduler.md and journal/local-delay.md have the alternatives.
 
 use std::time::Duration;
+
+use lantern_scheduler::Class;
 
 /// The window of a link that has not been measured. It takes 0.3 s at 100 Mbit/s, and two round
 /// trips grow it to 32 MiB on a fast link.
@@ -87,6 +94,8 @@ pub(crate) struct TransferSample {
     pub(crate) size: u64,
     pub(crate) start_time: Duration,
     pub(crate) latency: Duration,
+    /// The part of `latency` in which it waited for a thread of this process.
+    pub(crate) local_delay: Duration,
     /// The charged bytes in flight when it started, its own included.
     pub(crate) concurrent_bytes: u64,
     /// The longest time in which none of its bytes moved.
@@ -95,7 +104,10 @@ pub(crate) struct TransferSample {
 }
 
 pub(crate) struct CongestionWindow {
+    /// Follows the latencies without their local delays.
     window_bytes: f64,
+    /// Follows the whole latencies, and also applies to the [optional](Class::is_optional) classes.
+    optional_window_bytes: f64,
     /// The latency of a small request that waits behind none of this process's transfers.
     base_latency: Duration,
     /// A moving average over all transfers, which includes the queueing delay.
@@ -124,6 +136,7 @@ impl Default for CongestionWindow {
         let latency = LATENCY_ALLOWANCE;
         Self {
             window_bytes: INITIAL_WINDOW_BYTES,
+            optional_window_bytes: INITIAL_WINDOW_BYTES,
             base_latency: latency,
             mean_latency: latency,
             idle_latency: latency,
@@ -161,9 +174,13 @@ impl CongestionWindow {
         self.unanswered_since.get_or_insert(now);
     }
 
-    /// Returns the limit on the charged bytes in flight.
-    pub(crate) fn get_byte_limit(&self) -> u64 {
-        if self.is_stalled() { 0 } else { self.window_bytes as u64 }
+    /// Returns the limit on the charged bytes in flight, up to which a transfer of `class` may start.
+    pub(crate) fn get_byte_limit(&self, class: Class) -> u64 {
+        match (self.is_stalled(), class.is_optional()) {
+            (true, _) => 0,
+            (false, true) => self.optional_window_bytes.min(self.window_bytes) as u64,
+            (false, false) => self.window_bytes as u64,
+        }
     }
 
     pub(crate) fn get_mean_latency(&self) -> Duration {
@@ -229,28 +246,41 @@ impl CongestionWindow {
         self.unanswered_since = None;
         if is_timely {
             if self.is_stalled() {
-                self.window_bytes = charged_bytes;
+                (self.window_bytes, self.optional_window_bytes) = (charged_bytes, charged_bytes);
             }
             self.consecutive_overdue_count = 0;
         }
+        let link_latency = sample.latency.saturating_sub(sample.local_delay);
+        self.window_bytes = self.compute_next_window(self.window_bytes, sample, link_latency);
+        self.optional_window_bytes =
+            self.compute_next_window(self.optional_window_bytes, sample, sample.latency);
+    }
+
+    /// Returns the size of a window of `window_bytes` after `sample`, for which it counts `latency`.
+    fn compute_next_window(
+        &self,
+        window_bytes: f64,
+        sample: &TransferSample,
+        latency: Duration,
+    ) -> f64 {
+        let charged_bytes = get_charged_bytes(sample.size) as f64;
         let target_seconds = self.get_target_latency().as_secs_f64()
             + sample.size as f64 / EXPECTED_BYTES_PER_SECOND;
         // A whole window of such samples multiplies the window by this ratio.
-        let ratio = (target_seconds / sample.latency.as_secs_f64()).min(HEADROOM_FACTOR);
-        let is_in_use = sample.concurrent_bytes as f64 * HEADROOM_FACTOR >= self.window_bytes;
+        let ratio = (target_seconds / latency.as_secs_f64()).min(HEADROOM_FACTOR);
+        let is_in_use = sample.concurrent_bytes as f64 * HEADROOM_FACTOR >= window_bytes;
         let gain = if ratio < 1.0 || is_in_use {
             ratio - 1.0
-        } else if ratio > 2.0 && self.window_bytes < sample.concurrent_bytes as f64 * BURST_FACTOR {
+        } else if ratio > 2.0 && window_bytes < sample.concurrent_bytes as f64 * BURST_FACTOR {
             BURST_GAIN
-        } else if self.window_bytes < INITIAL_WINDOW_BYTES {
+        } else if window_bytes < INITIAL_WINDOW_BYTES {
             RECOVERY_GAIN
         } else {
             0.0
         };
         // This transfer alone shows that the link carries that much within the target latency.
-        let lower_bound = self.window_bytes.min(charged_bytes * ratio).max(MIN_WINDOW_BYTES);
-        self.window_bytes =
-            (self.window_bytes + gain * charged_bytes).clamp(lower_bound, MAX_WINDOW_BYTES);
+        let lower_bound = window_bytes.min(charged_bytes * ratio).max(MIN_WINDOW_BYTES);
+        (window_bytes + gain * charged_bytes).clamp(lower_bound, MAX_WINDOW_BYTES)
     }
 
     fn update_idle_times(&mut self, sample: &TransferSample, is_independent: bool) {

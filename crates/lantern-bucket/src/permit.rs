@@ -50,7 +50,7 @@ impl Bucket {
 
     /// Returns how many bytes of uploads the link is estimated to carry without a long queue.
     pub fn get_upload_window_bytes(&self) -> u64 {
-        self.0.scheduler.lock().get_budget(RequestKind::Put).window.get_byte_limit()
+        self.0.scheduler.lock().get_budget(RequestKind::Put).window.get_byte_limit(Class::Log)
     }
 
     /// Returns whether optional requests would take bandwidth from necessary uploads.
@@ -129,7 +129,9 @@ impl Permit {
         attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
     ) -> Result<T, BackendError> {
         let Demand { kind, priority, .. } = self.monitor.grant.demand;
-        let attempt = self.monitor.progress.clone().attach_to(attempt);
+        let progress = self.monitor.progress.clone();
+        let grant_time = progress.get_state().start_time;
+        let attempt = progress.measure_local_delay(grant_time, attempt);
         let wait_for_timeout = async {
             self.monitor.wait_until_overdue().await;
             self.record_overdue();
@@ -184,6 +186,7 @@ impl Permit {
             size,
             start_time,
             latency: now.saturating_sub(start_time),
+            local_delay: progress.local_delay,
             concurrent_bytes,
             idle_time: progress.get_max_idle_time(),
             moved_bytes: progress.moved_bytes,

@@ -2,9 +2,20 @@
 //!
 //! A slow transfer and a lost one take equally long, but only the first moves bytes. So an attempt is
 //! judged by its *idle time*, the time since its last bytes moved, and not by its age.
+//!
+//! An attempt also waits for this process's own threads, which is its *local delay*. That time says nothing
+//! about the link.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    ops::Range,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Wake, Waker},
+    time::Duration,
+};
 
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -27,6 +38,21 @@ pub(crate) struct ProgressState {
     /// The latest and the longest time between two movements.
     pub(crate) last_interval: Duration,
     max_interval: Duration,
+    /// The total time for which the attempt was ready to be polled, but had no thread.
+    pub(crate) local_delay: Duration,
+}
+
+/// Records when a future was first woken after its last poll, and forwards the wake-up to its task.
+struct WakeRecorder {
+    wake_time: Mutex<Option<Instant>>,
+    task_waker: AtomicWaker,
+}
+
+impl Wake for WakeRecorder {
+    fn wake(self: Arc<Self>) {
+        self.wake_time.lock().get_or_insert_with(Instant::now);
+        self.task_waker.wake();
+    }
 }
 
 impl ProgressState {
@@ -46,6 +72,7 @@ impl TransferProgress {
             is_awaiting_response: false,
             last_interval: Duration::ZERO,
             max_interval: Duration::ZERO,
+            local_delay: Duration::ZERO,
         })))
     }
 
@@ -59,6 +86,27 @@ impl TransferProgress {
     /// request in another task has to call it.
     pub fn attach_to<F: Future>(self, request: F) -> impl Future<Output = F::Output> {
         CURRENT_PROGRESS.scope(self, request)
+    }
+
+    /// Like [`Self::attach_to`], and adds the time from each wake-up of `request` until its next poll to
+    /// the local delay. The first poll is measured from `ready_time`.
+    pub(crate) async fn measure_local_delay<F: Future>(
+        self,
+        ready_time: Instant,
+        request: F,
+    ) -> F::Output {
+        let wake_time = Mutex::new(Some(ready_time));
+        let recorder = Arc::new(WakeRecorder { wake_time, task_waker: AtomicWaker::new() });
+        let waker = Waker::from(recorder.clone());
+        let mut request = pin!(self.clone().attach_to(request));
+        poll_fn(|context| {
+            recorder.task_waker.register(context.waker());
+            if let Some(wake_time) = recorder.wake_time.lock().take() {
+                self.0.lock().local_delay += wake_time.elapsed();
+            }
+            request.as_mut().poll(&mut Context::from_waker(&waker))
+        })
+        .await
     }
 
     /// Records that `byte_count` bytes have moved at `time`.

@@ -25,7 +25,10 @@ use object_store::{
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 pub(crate) use self::{
     client::StoreClient, connector::StoreConnector, credentials::RefreshingProvider,
@@ -145,8 +148,8 @@ impl<P: Protocol> RemoteBackend<P> {
         start_request: impl FnOnce(Arc<P>) -> F,
     ) -> Result<T, BackendError> {
         let (mut sender, receiver) = oneshot::channel();
-        let request =
-            Box::pin(TransferProgress::get_current().attach_to(start_request(self.store.clone())));
+        let request = Box::pin(start_request(self.store.clone()));
+        let request = TransferProgress::get_current().measure_local_delay(Instant::now(), request);
         self.runtime.spawn(async move {
             let abandonment = async {
                 sender.closed().await;

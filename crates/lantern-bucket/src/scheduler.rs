@@ -187,6 +187,7 @@ impl Budget {
         let (priority, policy) = (demand.priority, demand.priority.get_policy());
         let own_count = self.request_counts[priority as usize];
         let total_bytes = self.sum_charged_bytes(Priority::Background);
+        let byte_limit = self.window.get_byte_limit(priority.get_class());
         let competing_bytes = match priority {
             Priority::Log => return own_count < policy.max_concurrency,
             Priority::Segment | Priority::Blob => self.sum_charged_bytes(priority),
@@ -196,9 +197,7 @@ impl Budget {
                 return false;
             }
             // One transfer of a lower priority can exceed the window, and must not block this one.
-            _ => {
-                total_bytes.min(self.sum_charged_bytes(priority) + self.window.get_byte_limit() / 2)
-            }
+            _ => total_bytes.min(self.sum_charged_bytes(priority) + byte_limit / 2),
         };
         let bytes = competing_bytes + get_charged_bytes(self.estimate_size(demand));
         let max_bytes = match (priority, demand.kind) {
@@ -228,7 +227,7 @@ impl Budget {
         };
         own_count < max_concurrency
             && self.charged_bytes[priority as usize] < max_own_bytes
-            && (own_count == 0 || bytes <= self.window.get_byte_limit().min(max_bytes))
+            && (own_count == 0 || bytes <= byte_limit.min(max_bytes))
             && (own_count < policy.min_concurrency.max(reserved_count)
                 || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_bucket::{Bucket, FaultProfile, MemoryBucket, Priority};
-use lantern_runtime::Runtime;
+use lantern_runtime::{Runtime, SimulatedProcess};
 use lantern_scheduler::{Class, TenantKey, WorkContext};
 use tokio::time::{Instant, sleep};
 
@@ -45,9 +45,9 @@ async fn run_readers(
 ) -> ReadRates {
     let deadline = Instant::now() + LOAD_DURATION;
     let run_reader = |_| {
-        let bucket = bucket.clone();
+        let (runtime, bucket) = (bucket.get_runtime(), bucket.clone());
         let context = WorkContext::new(Class::Query, TenantKey::from_name(tenant));
-        Runtime::new_simulated(0).spawn(context.attach_to(async move {
+        runtime.spawn(context.attach_to(async move {
             let mut latencies = Vec::new();
             loop {
                 let (start_time, read) =
@@ -356,4 +356,53 @@ async fn only_the_throttling_of_streams_slows_the_log() {
         assert!(bucket.get_metrics().throttled_count >= 100);
         assert_eq!(bucket.get_health().write_throttle_ratio > 0.25, is_log_throttled, "{prefix}");
     }
+}
+
+/// Opens a bucket in a process whose polls wait for a thread for up to `max_delay`, a fifth of it on average.
+fn open_busy_node(profile: FaultProfile, max_delay: Duration) -> (MemoryBucket, Bucket) {
+    let ((store, []), process) = (open_nodes(profile), SimulatedProcess::new(1));
+    process.set_scheduling_jitter(1.0, max_delay);
+    let bucket = store.create_client("busy").open_bucket(&process.get_runtime());
+    (store, bucket)
+}
+
+/// Returns the efficiency of concurrent reads on busy threads, which is 1 if none waits for the window.
+async fn measure_efficiency_on_busy_threads(priority: Priority) -> f64 {
+    const CONCURRENCY: usize = 24;
+    let measure_rate = async |concurrency| {
+        let (_, bucket) = open_busy_node(FaultProfile::STANDARD, Duration::from_millis(800));
+        let run_load = || run_readers(&bucket, priority, "t", concurrency, 256 << 10);
+        run_load().await;
+        run_load().await.reads_per_second
+    };
+    measure_rate(CONCURRENCY).await / measure_rate(1).await / CONCURRENCY as f64
+}
+
+#[lantern_virtual_time::test]
+async fn busy_threads_do_not_shrink_the_window_of_commits_and_checkpoints() {
+    for priority in [Priority::Blob, Priority::Checkpoint] {
+        let efficiency = measure_efficiency_on_busy_threads(priority).await;
+        assert!(efficiency > 0.6, "the efficiency of {priority:?} is {efficiency:.2}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn busy_threads_shrink_the_window_of_queries_warming_and_merges() {
+    for priority in [Priority::Query, Priority::Warming, Priority::Background] {
+        let efficiency = measure_efficiency_on_busy_threads(priority).await;
+        assert!(efficiency < 0.3, "the efficiency of {priority:?} is {efficiency:.2}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn busy_threads_do_not_hide_the_queue_of_a_slow_link() {
+    let (_, bucket) = open_busy_node(SLOW_LINK, Duration::from_millis(50));
+    let (bulk, fencing) = tokio::join!(
+        run_readers(&bucket, Priority::Checkpoint, "t", 500, 256 << 10),
+        run_readers(&bucket, Priority::Log, "t", 4, PAGE_BYTES),
+    );
+    assert!(
+        bulk.bytes_per_second + fencing.bytes_per_second > 0.85 * SLOW_LINK.link_bytes_per_second
+    );
+    assert!(fencing.p99_latency_ms < 500);
 }
