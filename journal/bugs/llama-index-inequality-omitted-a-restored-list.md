@@ -19,4 +19,4 @@ The test that required the cache is deleted.
 | 1,000 | 33 ms | 14 ms |
 | 99,000 | 23 ms | 476 ms |
 
-By proportion, about two million excluded rows would reach a timeout of 10 s, which was not measured. An index that tells a list from a scalar would remove the cost, but changes the format of runs.
+By proportion, about two million excluded rows would reach a timeout of 10 s, which was not measured. An index that tells a list from a scalar would remove the cost, but changes the format of runs. That was wrong: [the index already does](llama-index-inequality-timed-out.md).

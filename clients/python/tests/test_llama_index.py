@@ -392,3 +392,38 @@ def test_inequality_detects_a_list_that_a_restore_has_brought_back(tenant):
     tenant.restore(position=position)
     with pytest.raises(ValueError, match="'tags' is one in the node 'list'"):
         store.get_nodes(filters=filters)
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_inequality_reads_no_excluded_row_with_a_scalar(tenant, monkeypatch, is_compacted):
+    store, filters = LanternVectorStore(tenant), create_filters("status", "!=", "archived")
+    nodes = [TextNode(id_=str(index), metadata={"status": "archived"}) for index in range(500)]
+    store.add([*nodes, TextNode(id_="live", metadata={"status": "live"})])
+    if is_compacted:
+        tenant.compact()
+    row_counts, query_pages = [], tenant.query_pages
+
+    def count_rows_of_pages(query):
+        row_counts.append(tenant.query(query, explain=True)["explain"]["counts"]["rows_read"])
+        return query_pages(query)
+
+    monkeypatch.setattr(tenant, "query_pages", count_rows_of_pages)
+    assert [node.node_id for node in store.get_nodes(filters=filters)] == ["live"]
+    assert 1 <= sum(row_counts) < 10
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize("is_bulk_patch", [False, True])
+def test_inequality_detects_a_patched_list_of_one_element(tenant, is_compacted, is_bulk_patch):
+    store = LanternVectorStore(tenant)
+    store.add([TextNode(id_=f"{index:03}", metadata={"tags": "a", "index": index}) for index in range(500)])
+    tenant.compact()
+    fields = {"metadata": {"tags": ["a"]}}
+    if is_bulk_patch:
+        tenant.commit(Transaction().patch_where({"metadata.index": {"$gte": 100}}, fields))
+    else:
+        tenant.commit(Transaction().patch("100", fields))
+    if is_compacted:
+        tenant.compact()
+    with pytest.raises(ValueError, match="'tags' is one in the node '100'"):
+        store.get_nodes(filters=create_filters("tags", "!=", "a"))

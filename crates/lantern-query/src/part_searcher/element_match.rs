@@ -1,15 +1,15 @@
 //! The `$elemMatch` filter.
 //!
 //! The attribute index does not record which element a value is in. So it finds the rows in which
-//! each condition holds for some element, and those rows are read.
+//! the path may be an array and each condition holds for some element, and those rows are read.
 
 use fixedbitset::FixedBitSet;
-use futures::future::try_join;
+use futures::future::try_join3;
 use lantern_api::{ApiError, Condition, ELEMENT_PATH, Filter};
 use lantern_scheduler::{ExclusiveSection, StageTimer, yield_if_due};
 use lantern_snapshot::{RowLocation, Snapshot};
 
-use super::filter::{FilterScope, estimate_value_bytes, evaluate_filter};
+use super::filter::{FilterScope, estimate_value_bytes, evaluate_filter, find_array_rows};
 use crate::budget::MemoryBudget;
 use crate::projection::parse_path_fields;
 use crate::row_set::RowSet;
@@ -25,8 +25,11 @@ pub(super) async fn find_element_matches<'a>(
 ) -> Result<RowSet<'a>, ApiError> {
     let candidate_filter = create_candidate_filter(path, filter, scope.budget)?;
     let visible_rows = scope.searcher.get_visible_rows(scope.permission_filter);
-    let (mut candidates, visible_rows) =
-        try_join(evaluate_filter(scope, &candidate_filter), visible_rows).await?;
+    let array_rows = find_array_rows(scope, path);
+    let (mut candidates, array_rows, visible_rows) =
+        try_join3(evaluate_filter(scope, &candidate_filter), array_rows, visible_rows).await?;
+    candidates.combine(&array_rows, FixedBitSet::intersect_with);
+    drop(array_rows);
     candidates.remove_dead(scope.parts);
     if let Some(visible_rows) = visible_rows {
         let pairs = candidates.parts.iter_mut().zip(&visible_rows[scope.part_indexes.clone()]);

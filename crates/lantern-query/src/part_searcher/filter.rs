@@ -288,6 +288,15 @@ async fn find_rows_in_parts<'a>(
     RowSet::new(try_join_all(evaluations).await?, scope.budget)
 }
 
+/// Returns at least the rows that have a non-empty array at `path`. The index marks an array of any
+/// length as repeated values.
+pub(super) async fn find_array_rows<'a>(
+    scope: &FilterScope<'_, 'a>,
+    path: &str,
+) -> Result<RowSet<'a>, ApiError> {
+    find_rows_in_parts(scope, path, &[Condition::for_repeated_values()]).await
+}
+
 /// Returns rows whose scalars at `path` are those of one of `groups`.
 pub(super) async fn find_group_rows<'a>(
     scope: &FilterScope<'_, 'a>,

@@ -30,7 +30,7 @@ TIMESTAMP_CONTINUATIONS = "Tt :.,0ZzU+-"
 DATE_CONTINUATIONS = "Tt "
 # LlamaIndex's value for the document id of a node without a source, for which a row has null.
 MISSING_DOCUMENT_ID = "None"
-# No index tells a list from a scalar, so a row has the metadata keys whose values are lists in this field.
+# Only `$elemMatch` tells a list from a scalar, so a row has the metadata keys whose values are lists in this field.
 LIST_KEYS_FIELD = "_list_keys"
 
 

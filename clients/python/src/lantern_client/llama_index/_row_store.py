@@ -65,7 +65,7 @@ class RowStore:
         list_filters: list[Filter] = []
         for key, path, matches, is_negated in conversion.scalar_matches:
             # A missed list would omit its node from the result of a negated condition. `LIST_KEYS_FIELD` is absent in
-            # release 0.4.0 and outdated after a patch, so that case uses `$elemMatch`, which reads each excluded row.
+            # release 0.4.0 and outdated after a patch, so that case uses `$elemMatch`, which reads each such list.
             has_list: Filter = {path: {"$elemMatch": {"$exists": True}}} if is_negated else {LIST_KEYS_FIELD: key}
             list_filters.append({"$and": [matches, has_list]})
         if list_filters:
