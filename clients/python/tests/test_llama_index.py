@@ -222,6 +222,71 @@ def test_list_with_an_empty_element_is_not_empty(tenant):
     assert list_node_ids(store) == ["0", "1", "2"]
 
 
+@pytest.mark.parametrize("condition", ["and", "not"])
+@pytest.mark.parametrize(
+    ("operator", "value"),
+    [("is_empty", None), ("==", "None"), ("==", ""), (">", "A"), ("<", "A"), ("all", ["None"]), ("all", [])],
+)
+def test_missing_document_id_is_filtered_as_in_the_simple_store(tenant, operator, value, condition):
+    store, reference = LanternVectorStore(tenant), SimpleVectorStore()
+    nodes = [TextNode(id_=node_id, embedding=[1, 0]) for node_id in ("empty", "missing", "present")]
+    for node, document_id in [(nodes[0], ""), (nodes[2], "book")]:
+        node.relationships[NodeRelationship.SOURCE] = RelatedNodeInfo(node_id=document_id)
+    filters = MetadataFilters(filters=create_filters("ref_doc_id", operator, value).filters, condition=condition)
+    for target in (store, reference):
+        target.add(nodes)
+        target.delete_nodes(filters=filters)
+    assert list_node_ids(store) == sorted(reference.data.embedding_dict)
+
+
+@pytest.mark.parametrize("operator", ["==", "!="])
+@pytest.mark.parametrize(
+    ("key", "metadata"),
+    [
+        ("tags", {"tags": [["a"], "b"]}),
+        ("source.tags", {"source.tags": ["a", "b"]}),
+        ("source.tags", {"source": {"tags": ["a", "b"]}}),
+        ("source.tags", {"source": [{"tags": ["a", "b"]}]}),
+    ],
+)
+def test_scalar_operator_detects_a_nested_list(tenant, key, metadata, operator):
+    store, filters = LanternVectorStore(tenant), create_filters(key, operator, "a")
+    store.add([TextNode(id_="list", metadata=metadata, embedding=[1, 0])])
+    for call in (
+        store.get_nodes,
+        store.delete_nodes,
+        lambda filters: store.query(VectorStoreQuery([1, 0], filters=filters)),
+    ):
+        with pytest.raises(ValueError, match="is one in the node 'list'"):
+            call(filters=filters)
+    assert list_node_ids(store) == ["list"]
+
+
+@pytest.mark.parametrize(
+    ("operator", "value", "condition"),
+    [
+        ("contains", "a", "and"),
+        ("any", ["a"], "and"),
+        ("all", ["a", "b"], "and"),
+        pytest.param(
+            "contains",
+            "a",
+            "not",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="excluded lists are not read"),
+        ),
+    ],
+)
+def test_list_operator_detects_a_match_in_an_inner_list(tenant, operator, value, condition):
+    store = LanternVectorStore(tenant)
+    filters = MetadataFilters(filters=create_filters("tags", operator, value).filters, condition=condition)
+    store.add([TextNode(id_="outer", metadata={"tags": [["a"], "a", "b"]})])
+    assert len(store.get_nodes(filters=filters)) == (condition == "and")
+    store.add([TextNode(id_="inner", metadata={"tags": [["a"], "b"]})])
+    with pytest.raises(ValueError, match="only in an inner list of 'tags' in the node 'inner'"):
+        store.delete_nodes(filters=filters)
+    assert list_node_ids(store) == ["inner", "outer"]
+
+
 def test_document_id_is_not_compared_as_an_instant(tenant):
     times = ["", "T00", "t00", " 00", "T00:00", "T00:00Z", "T00:00z", "T00:00 UTC", "T00:00UTC", "T00:00-00"]
     times += ["T00:00+00", "T00:00+0000", "T00:00+00:00", "T00:00:00", "T00:00:00.0", "T00:00:00,0", "T00:00:00.00"]

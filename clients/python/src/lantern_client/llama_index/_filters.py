@@ -23,12 +23,13 @@ ORDER_OPERATORS = {
 NEGATED_OPERATORS = (FilterOperator.NE, FilterOperator.NIN)
 MEMBERSHIP_OPERATORS = (FilterOperator.EQ, FilterOperator.IN, FilterOperator.CONTAINS, FilterOperator.ANY)
 SCALAR_OPERATORS = (FilterOperator.EQ, FilterOperator.IN, *NEGATED_OPERATORS, *ORDER_OPERATORS)
+LIST_OPERATORS = (FilterOperator.CONTAINS, FilterOperator.ANY, FilterOperator.ALL)
 # This matches every timestamp. A match that is none only gets a longer filter.
 TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d([Tt ]\d[-+\d:., ZzUTC]*)?")
 # The characters that can follow a timestamp in a longer spelling of the same instant.
 TIMESTAMP_CONTINUATIONS = "Tt :.,0ZzU+-"
 DATE_CONTINUATIONS = "Tt "
-# LlamaIndex's value for the document id of a node without a source, for which a row has null.
+# LlamaIndex's value for the document id of a node without a source, for which a row has null or an empty string.
 MISSING_DOCUMENT_ID = "None"
 # Only `$elemMatch` tells a list from a scalar, so a row has the metadata keys whose values are lists in this field.
 LIST_KEYS_FIELD = "_list_keys"
@@ -57,10 +58,13 @@ class FilterConversion:
         self._field = field
         self._implied_paths = implied_paths
         self._filters = filters or MetadataFilters(filters=[])
-        conditions = [pair for pair in _iterate_conditions(self._filters) if pair[0].operator in SCALAR_OPERATORS]
-        self._scalar_conditions = [condition for condition, _ in conditions]
+        all_conditions = list(_iterate_conditions(self._filters))
+        conditions = [pair for pair in all_conditions if pair[0].operator in SCALAR_OPERATORS]
+        self._checked_conditions = [
+            condition for condition, _ in all_conditions if condition.operator in SCALAR_OPERATORS + LIST_OPERATORS
+        ]
         # The paths that `check_rows` reads.
-        self.checked_paths = list({f"{field}.{condition.key}": None for condition, _ in conditions})
+        self.checked_paths = list({f"{field}.{condition.key}": None for condition in self._checked_conditions})
         self.scalar_matches = [self._create_scalar_match(condition, is_negated) for condition, is_negated in conditions]
         # The key and the timestamps of each condition that `candidate_filter` compares by instant.
         self._timestamp_operands: list[tuple[str, set[str]]] = []
@@ -79,17 +83,11 @@ class FilterConversion:
         )
 
     def check_rows(self, rows: Iterable[Row]) -> None:
-        """Raises an error if a scalar operator has matched an element of a list, which LlamaIndex compares whole."""
+        """Raises an error if an operator has matched an element of a list that LlamaIndex compares whole."""
         for row in rows:
-            for condition in self._scalar_conditions:
-                value = row["fields"].get(self._field, {}).get(condition.key)
-                if isinstance(value, list) and (
-                    condition.operator in ORDER_OPERATORS or any(operand in value for operand in _get_values(condition))
-                ):
-                    raise ValueError(
-                        f"the filter operator {condition.operator.value!r} does not test the elements of a list, but "
-                        f"{condition.key!r} is one in the node {row['id']!r}; use contains, any or all"
-                    )
+            for condition in self._checked_conditions:
+                for values in _iterate_lists(row["fields"].get(self._field), condition.key):
+                    _check_list(values, condition, row["id"])
 
     def _create_scalar_match(self, condition: MetadataFilter, is_negated: bool) -> ScalarMatch:
         path = f"{self._field}.{condition.key}"
@@ -119,8 +117,7 @@ class FilterConversion:
             self._timestamp_operands.append((condition.key, timestamps))
         filter = _create_positive_filter(path, condition.operator, values, is_exact=is_exact)
         if implied_path := self._implied_paths.get(condition.key):
-            values = [*values, None] if MISSING_DOCUMENT_ID in values else values
-            implied_filter = _create_positive_filter(implied_path, condition.operator, values, is_exact=True)
+            implied_filter = _create_implied_filter(implied_path, condition.operator, values)
             alternatives = [(True, filter), (False, implied_filter)]
             filter = {"$or": [{"$and": [{path: {"$exists": exists}}, member]} for exists, member in alternatives]}
         return {"$not": filter} if condition.operator in NEGATED_OPERATORS else filter
@@ -165,6 +162,41 @@ def _iterate_conditions(filters: MetadataFilters, *, is_negated: bool = False) -
             yield from _iterate_conditions(member, is_negated=is_negated)
 
 
+def _iterate_lists(value: Any, path: str) -> Iterator[list[Any]]:
+    """Yields the lists at `path` in `value`. As in a Lantern filter, a dot is a separator or part of a key."""
+    if isinstance(value, list):
+        for element in value:
+            yield from _iterate_lists(element, path)
+    elif isinstance(value, Mapping):
+        for key, member in value.items():
+            if key == path and isinstance(member, list):
+                yield member
+            elif path.startswith(f"{key}."):
+                yield from _iterate_lists(member, path.removeprefix(f"{key}."))
+
+
+def _has_element(values: list[Any], operand: Any) -> bool:
+    """Returns whether `operand` is an element of `values` at any depth."""
+    return operand in values or any(isinstance(value, list) and _has_element(value, operand) for value in values)
+
+
+def _check_list(values: list[Any], condition: MetadataFilter, node_id: str) -> None:
+    """Raises `ValueError` if Lantern and LlamaIndex may disagree on whether `values` satisfies `condition`."""
+    operands = [operand for operand in _get_values(condition) if _has_element(values, operand)]
+    if condition.operator in LIST_OPERATORS:
+        if inner_operands := [operand for operand in operands if operand not in values]:
+            raise ValueError(
+                f"the filter operator {condition.operator.value!r} does not test inner lists, but "
+                f"{inner_operands[0]!r} is only in an inner list of {condition.key!r} in the node {node_id!r}; "
+                "flatten that list"
+            )
+    elif operands or condition.operator in ORDER_OPERATORS:
+        raise ValueError(
+            f"the filter operator {condition.operator.value!r} does not test the elements of a list, but "
+            f"{condition.key!r} is one in the node {node_id!r}; use contains, any or all"
+        )
+
+
 def _iterate_timestamps(value: Any) -> Iterator[str]:
     """Yields `value`, or its elements at any depth, if they may be timestamps."""
     if isinstance(value, list):
@@ -182,6 +214,19 @@ def _get_values(condition: MetadataFilter) -> list[Any]:
     """Returns the operands. A list is one operand of `==` or `!=`, and several of `in`, `nin`, `any` or `all`."""
     takes_list = condition.operator in (FilterOperator.IN, FilterOperator.NIN, FilterOperator.ANY, FilterOperator.ALL)
     return list(condition.value) if takes_list and isinstance(condition.value, list) else [condition.value]
+
+
+def _create_implied_filter(path: str, operator: FilterOperator, values: list[Any]) -> Filter:
+    """Like `_create_positive_filter`, but null or an empty string at `path` counts as `MISSING_DOCUMENT_ID`."""
+    if operator in ORDER_OPERATORS:
+        matches_missing_id = isinstance(values[0], str) and ORDER_OPERATORS[operator][1](MISSING_DOCUMENT_ID, values[0])
+    elif operator == FilterOperator.ALL:
+        matches_missing_id = all(value == MISSING_DOCUMENT_ID for value in values)
+    else:
+        matches_missing_id = operator != FilterOperator.IS_EMPTY and MISSING_DOCUMENT_ID in values
+    filter = _create_positive_filter(path, operator, values, is_exact=True)
+    is_missing: Filter = {path: {"$in": [None, ""]}}
+    return {"$or": [filter, is_missing]} if matches_missing_id else {"$and": [filter, {"$not": is_missing}]}
 
 
 def _create_positive_filter(path: str, operator: FilterOperator, values: list[Any], *, is_exact: bool) -> Filter:
