@@ -335,6 +335,7 @@ impl Bucket {
         let mut monitor = self.0.monitor.lock();
         monitor.metrics.downloaded_bytes += size;
         monitor.downloads.record_success(size);
+        monitor.overdue_downloads.record_success(size);
         Ok(object)
     }
 

@@ -8,7 +8,7 @@ use crate::{
     ErrorKind, PendingTransfer, RequestKind,
     capacity::CapacityEstimate,
     overdue::QueueingDelay,
-    transfer_check::{MAX_CHECKED_BYTES, PendingTransfers},
+    transfer_check::{MAX_CHECKED_BYTES, OverdueDownloads, PendingTransfers},
 };
 
 /// The weight of one response in a throttle ratio. At the background rate of 1%, a single 503
@@ -106,6 +106,7 @@ pub(crate) struct Monitor {
     pub(crate) metrics: BucketMetrics,
     pub(crate) uploads: PendingTransfers,
     pub(crate) downloads: PendingTransfers,
+    pub(crate) overdue_downloads: OverdueDownloads,
     pub(crate) upload_capacity: CapacityEstimate,
     /// Indexed by [`RequestKind::is_write`].
     pub(crate) queueing_delays: [QueueingDelay; 2],
@@ -121,6 +122,7 @@ impl Monitor {
             metrics: BucketMetrics::default(),
             uploads: PendingTransfers::default(),
             downloads: PendingTransfers::default(),
+            overdue_downloads: OverdueDownloads::default(),
             upload_capacity: CapacityEstimate::default(),
             queueing_delays: Default::default(),
             last_success_time: now,
@@ -193,7 +195,9 @@ impl Monitor {
             time_since_success: now.saturating_sub(self.last_success_time),
             attempts_since_success: self.attempts_since_success,
             pending_upload: self.uploads.find_oldest(now),
-            pending_download: self.downloads.find_oldest(now),
+            pending_download: (self.downloads.find_oldest(now).into_iter())
+                .chain(self.overdue_downloads.find_oldest(now))
+                .max_by_key(|pending| pending.age),
             write_throttle_ratio: self.get_throttle_ratio(RequestKind::Put, now),
             read_throttle_ratio: self.get_throttle_ratio(RequestKind::Get, now),
         }

@@ -9,6 +9,7 @@ use crate::{
     AttemptMonitor, BackendError, Bucket, ErrorKind, Priority, RequestKind, TransferProgress,
     congestion::TransferSample,
     scheduler::{BucketUsage, Demand, Grant, Scheduler},
+    transfer_check::OverdueDownload,
 };
 
 /// No optional PUT is sent while the log takes this share of a slow link. Its packs, runs and archives
@@ -128,19 +129,23 @@ impl Permit {
         min_timeout: Duration,
         attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
     ) -> Result<T, BackendError> {
-        let Demand { kind, priority, .. } = self.monitor.grant.demand;
+        let Demand { kind, priority, size, .. } = self.monitor.grant.demand;
         let progress = self.monitor.progress.clone();
         let grant_time = progress.get_state().start_time;
         let attempt = progress.measure_local_delay(grant_time, attempt);
         let wait_for_timeout = async {
             self.monitor.wait_until_overdue().await;
             self.record_overdue();
+            let download = (kind == RequestKind::Get && self.monitor.repetition_count > 0)
+                .then(|| OverdueDownload::new(&self.monitor.bucket, size));
             self.monitor.wait_for_timeout(min_timeout).await;
             let bucket = &self.monitor.bucket.0;
             let now = bucket.runtime.now();
-            let mut monitor = bucket.monitor.lock();
-            monitor.record_end(kind, Some(ErrorKind::Timeout), now, now);
-            monitor.record_failed_transfer(kind, self.monitor.grant.demand.size, now);
+            bucket.monitor.lock().record_end(kind, Some(ErrorKind::Timeout), now, now);
+            match download {
+                Some(download) => download.record_timeout(),
+                None => bucket.monitor.lock().record_failed_transfer(kind, size, now),
+            }
         };
         let result = tokio::select! {
             biased;

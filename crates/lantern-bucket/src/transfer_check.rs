@@ -1,6 +1,9 @@
 //! Detects and tests transfers that fail while smaller ones succeed, as behind a wrong MTU.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -45,6 +48,53 @@ impl PendingTransfers {
     pub(crate) fn find_oldest(&self, now: Duration) -> Option<PendingTransfer> {
         let &(size, start_time) = self.0.front()?;
         Some(PendingTransfer { size, age: now.saturating_sub(start_time) })
+    }
+}
+
+/// The start times and sizes of the running [`OverdueDownload`]s that no success has covered.
+#[derive(Default)]
+pub(crate) struct OverdueDownloads(BTreeSet<(Duration, u64)>);
+
+impl OverdueDownloads {
+    pub(crate) fn record_success(&mut self, size: u64) {
+        self.0.retain(|(_, overdue_size)| *overdue_size > size);
+    }
+
+    pub(crate) fn find_oldest(&self, now: Duration) -> Option<PendingTransfer> {
+        let &(start_time, size) = self.0.first()?;
+        Some(PendingTransfer { size, age: now.saturating_sub(start_time) })
+    }
+}
+
+/// Reports a download as pending from the time at which both its first attempt and a hedge are overdue,
+/// so that its test need not wait for the hedge's timeout. Dropping it ends the report, because a
+/// response or a cancellation before that timeout is no evidence of a fault.
+pub(crate) struct OverdueDownload<'a> {
+    bucket: &'a Bucket,
+    start_time: Duration,
+    size: u64,
+}
+
+impl<'a> OverdueDownload<'a> {
+    pub(crate) fn new(bucket: &'a Bucket, size: Option<u64>) -> Self {
+        let size = size.unwrap_or(MAX_CHECKED_BYTES).min(MAX_TEST_BYTES);
+        let start_time = bucket.0.runtime.now();
+        bucket.0.monitor.lock().overdue_downloads.0.insert((start_time, size));
+        Self { bucket, start_time, size }
+    }
+
+    /// Keeps the download pending with its `start_time`, unless a success has covered it since then.
+    pub(crate) fn record_timeout(self) {
+        let mut monitor = self.bucket.0.monitor.lock();
+        if monitor.overdue_downloads.0.contains(&(self.start_time, self.size)) {
+            monitor.downloads.record_attempt(self.size, self.start_time);
+        }
+    }
+}
+
+impl Drop for OverdueDownload<'_> {
+    fn drop(&mut self) {
+        self.bucket.0.monitor.lock().overdue_downloads.0.remove(&(self.start_time, self.size));
     }
 }
 

@@ -236,7 +236,7 @@ impl Cluster {
         let transfers = [(health.pending_upload, false), (health.pending_download, true)];
         transfers.into_iter().filter_map(|(pending, includes_download)| {
             let pending = pending?;
-            // A download is pending only after a timeout.
+            // A download is pending only after a timeout, or while a hedge of it is overdue.
             let delay = match includes_download || pending.size <= MAX_SMALL_UPLOAD_BYTES {
                 true => MAX_HEALTHY_LATENCY,
                 false => LARGE_UPLOAD_TEST_DELAY,

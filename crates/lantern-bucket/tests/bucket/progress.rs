@@ -93,3 +93,23 @@ async fn only_the_link_and_not_the_store_makes_a_link_slow() {
         assert_eq!(bucket.is_link_slow(), expected, "{profile:?}");
     }
 }
+
+/// A hedge is overdue after about 0.7 s, and times out 1.7 s later.
+#[lantern_virtual_time::test]
+async fn download_is_pending_while_its_hedge_is_overdue_and_after_its_timeout() {
+    for (wait_ms, is_pending_after_cancellation) in [(1500, false), (3000, true)] {
+        let (store, bucket) = open_bucket(limit_link(0.0), 1);
+        upload_object(&bucket, 0, 5000, Priority::Log).await;
+        store.set_transfer_limits(u64::MAX, 2800);
+        let pending = tokio::select! {
+            result = bucket.get("0", Priority::Log) => panic!("{result:?}"),
+            pending = async {
+                sleep(Duration::from_millis(wait_ms)).await;
+                bucket.get_health().pending_download
+            } => pending.unwrap(),
+        };
+        assert!(pending.age > Duration::from_millis(wait_ms - 1000), "{pending:?}");
+        let is_pending = bucket.get_health().pending_download.is_some();
+        assert_eq!(is_pending, is_pending_after_cancellation, "after {wait_ms} ms");
+    }
+}

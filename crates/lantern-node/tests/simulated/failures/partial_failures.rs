@@ -233,6 +233,58 @@ fn owner_whose_large_uploads_hang_is_replaced_unless_all_do() {
     }
 }
 
+/// Starts three nodes, of which the owner of `lab` has taken it over and cached none of its rows. A
+/// pause of another node has made the cluster count as congested, so a stall counts at half its length.
+async fn start_with_cold_owner_after_congestion(
+    row_bytes: usize,
+    seed: u64,
+) -> (TestCluster, TestNode, usize) {
+    let cluster = TestCluster::start_with_seed(1, create_options(Layout::Shared), seed).await;
+    cluster.create_tenant(0, "lab").await;
+    for id in 0..(3 << 20) / row_bytes {
+        measure_commit(&cluster, 0, &[create_upsert(&cluster, id, row_bytes)]).await;
+    }
+    assert_eq!(cluster.call_operation(0, "lab", Checkpoint).await.status, 200);
+    cluster.start_nodes(1..4).await;
+    cluster.kill_node(0);
+    measure_commit(&cluster, 1, &[create_upsert(&cluster, 0, 32)]).await;
+    let owner = (1..4).find(|index| cluster.get_metrics(*index).open_tenant_count > 0).unwrap();
+    let ingress = owner % 3 + 1;
+    cluster.get_node(ingress).process.pause();
+    sleep_seconds(1).await;
+    cluster.get_node(ingress).process.resume();
+    sleep_seconds(6).await;
+    (cluster.clone(), cluster.get_node(owner), ingress)
+}
+
+#[test]
+fn owner_whose_large_downloads_hang_is_replaced_unless_all_do() {
+    let mut violations = Vec::new();
+    for (index, (max_download_bytes, row_bytes)) in
+        [(2800, 20_000), (100_000, 300_000), (200_000, 900_000)].into_iter().enumerate()
+    {
+        for is_shared in [false, true] {
+            let seed = 1000 * read_seed() + index as u64;
+            let (duration, takeover_count) = run_with_seed(seed, async {
+                let (cluster, owner, ingress) =
+                    start_with_cold_owner_after_congestion(row_bytes, seed).await;
+                let nodes = (1..4).filter(|_| is_shared).map(|index| cluster.get_node(index));
+                for node in nodes.chain([owner]) {
+                    node.store.set_transfer_limits(u64::MAX, max_download_bytes);
+                }
+                let initial_count = count_takeovers(&cluster);
+                let patch = json!({"op": "patch", "id": "2", "increment": {"count": 1}});
+                let duration = measure_commit(&cluster, ingress, &[patch]).await;
+                (duration, count_takeovers(&cluster) - initial_count)
+            });
+            if (duration < MAX_OUTAGE, takeover_count > 0) != (!is_shared, !is_shared) {
+                violations.push((max_download_bytes, is_shared, duration, takeover_count));
+            }
+        }
+    }
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
 /// No record waits, but the tail would grow until commits are refused.
 #[lantern_virtual_time::test]
 async fn owner_whose_checkpoint_uploads_hang_is_replaced() {
