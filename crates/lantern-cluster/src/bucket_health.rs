@@ -115,6 +115,13 @@ impl BucketState {
         latest - earliest
     }
 
+    /// Sets `failed_test` if this node is stalled.
+    pub fn record_failure(&mut self) {
+        if self.counted_stall > MAX_HEALTHY_LATENCY {
+            self.failed_test.get_or_insert(self.required_test.unwrap_or_default());
+        }
+    }
+
     /// Records that requests are slow from `now` until `end_time`.
     pub fn extend_slow_period(&mut self, now: Duration, end_time: Duration) {
         let (_, end) = self.slow_period.get_or_insert((now, now));
@@ -163,6 +170,12 @@ impl Cluster {
     /// Sets the append time and the length of this node's oldest unconfirmed record.
     pub fn report_oldest_record(&self, record: Option<(Duration, u64)>) {
         self.0.state.lock().bucket.oldest_record = record;
+    }
+
+    /// Must be called before this node drops its records because it has failed. That verdict may end
+    /// before the next sample, and the stall must not end with the records.
+    pub fn record_local_failure(&self) {
+        self.0.state.lock().bucket.record_failure();
     }
 
     /// Records that a commit, or the lookup and opening of a tenant, has been waiting since `start_time`.
@@ -311,8 +324,8 @@ impl Cluster {
         let step = self.0.options.probe_interval / if self.is_congested(state) { 2 } else { 1 };
         let has_failed = self.get_view().get_health(self.0.local.id) == Health::Failed;
         let (state, now) = (&mut state.bucket, self.0.runtime.now());
-        if has_failed && state.counted_stall > MAX_HEALTHY_LATENCY {
-            state.failed_test.get_or_insert(state.required_test.unwrap_or_default());
+        if has_failed {
+            state.record_failure();
         }
         state.samples.truncate(ERROR_SAMPLE_COUNT);
         state.samples.push_front(self.0.bucket.get_metrics());

@@ -352,6 +352,7 @@ impl Cluster {
     pub fn record_deposition(&self) {
         let mut state = self.0.state.lock();
         state.deposition_expiry = self.0.runtime.now() + DEPOSITION_RETENTION;
+        state.bucket.record_failure();
         self.publish_view(&state);
     }
 

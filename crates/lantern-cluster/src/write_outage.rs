@@ -25,6 +25,10 @@ const TIMELY_WRITE_WINDOW: Duration = Duration::from_millis(2500);
 /// and a report, so writes from before an outage of the whole store are no evidence.
 const MIN_FAILED_ATTEMPT_COUNT: usize = 64;
 
+/// This many are enough while `failed_test` is set. That node has already been judged as failed and has
+/// dropped its tenants, but the verdict may have ended before a successor claimed them.
+const MIN_REPEATED_OUTAGE_ATTEMPT_COUNT: usize = 16;
+
 /// The test starts once no upload has succeeded for this long.
 const MIN_TIME_WITHOUT_SUCCESS: Duration = Duration::from_secs(1);
 
@@ -76,8 +80,12 @@ impl Cluster {
                     && self.needs_write_outage_test()
                 {
                     failed_count += 1;
-                    self.0.state.lock().bucket.has_write_outage =
-                        failed_count >= MIN_FAILED_ATTEMPT_COUNT;
+                    let state = &mut self.0.state.lock().bucket;
+                    let min_count = match state.failed_test {
+                        Some(_) => MIN_REPEATED_OUTAGE_ATTEMPT_COUNT,
+                        None => MIN_FAILED_ATTEMPT_COUNT,
+                    };
+                    state.has_write_outage = failed_count >= min_count;
                 }
             }
             self.0.state.lock().bucket.has_write_outage = false;

@@ -70,6 +70,7 @@ impl Ownership {
                 bucket.prioritize_takeover_reads();
                 let stream = member.stream.as_ref();
                 if peer == self.context.get_local() {
+                    self.context.cluster.record_local_failure();
                     self.abandon_all_tenants();
                 } else if view.list_successors(peer).contains(&self.context.get_local())
                     && let Some(stream) = stream.and_then(|stream| stream.parse().ok())

@@ -70,6 +70,33 @@ async fn old_timeouts_do_not_delay_a_takeover() {
     });
 }
 
+/// Slow reads keep every witness from passing its trials, so only a write outage can fail the owner.
+/// The owner drops its record 1.5 s into the stall, as after a verdict that lasted for a moment.
+#[lantern_virtual_time::test]
+async fn stalled_owner_that_has_dropped_its_records_fails_while_a_peer_can_write() {
+    for record_verdict in [Cluster::record_deposition, Cluster::record_local_failure] {
+        for (can_witness_write, expected) in [(true, Health::Failed), (false, Health::Healthy)] {
+            let mut profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::STANDARD };
+            let (store, network) = (MemoryBucket::new(profile, 1), MemoryNetwork::new(2));
+            let (owner, owner_store, _) = start_member(&store, &network, 1).await;
+            let (witness, witness_store, _) = start_member(&store, &network, 2).await;
+            sleep_seconds(10).await;
+            (profile.read_latency.min_ms, profile.read_latency.max_ms) = (700.0, 700.0);
+            store.set_profile(profile);
+            owner_store.set_transfer_limits(0, u64::MAX);
+            if !can_witness_write {
+                witness_store.set_transfer_limits(0, u64::MAX);
+            }
+            owner.report_oldest_record(Some((Duration::ZERO, 100)));
+            sleep(Duration::from_millis(1500)).await;
+            record_verdict(&owner);
+            owner.report_oldest_record(None);
+            sleep(Duration::from_millis(if can_witness_write { 2500 } else { 30_000 })).await;
+            assert_eq!(witness.get_view().get_health(owner.get_local().id), expected);
+        }
+    }
+}
+
 /// Starts a member without a node, which only polls the bucket and answers probes.
 pub async fn start_member(
     store: &MemoryBucket,
