@@ -304,43 +304,18 @@ def test_narrower_type_of_a_released_import_is_refused(run_command, tenant, tmp_
     assert_refused_as_retyped(run_command, tenant, "log.csv", line=3)
 
 
-IS_NOT_STORED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row has the value that was hashed")
-
-
-@pytest.mark.parametrize("is_converted", [False, pytest.param(True, marks=IS_NOT_STORED)])
-def test_narrower_type_duplicates_no_released_row_after_deleted_ones(run_command, tenant, tmp_path, is_converted):
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the first four cells are checked for a narrower type"
+)
+def test_narrower_type_duplicates_no_released_row_after_deleted_ones(run_command, tenant, tmp_path):
     store_released_rows(run_command, tmp_path, [None] * 4 + [{"zip": "10001"}])
-    if is_converted:
-        tenant.commit(Transaction().patch_where({"zip": "10001"}, set={"zip": 10001}))
     (tmp_path / "log.csv").write_text("zip\n" + "10000\n" * 4 + "10001\n")
     with contextlib.suppress(subprocess.CalledProcessError):
         run_command("import", "log.csv", "--generate-ids")
-    assert sum("10001" in line for line in run_command("export").splitlines()) == 1
-
-
-@pytest.mark.parametrize("cell", ["true", "31/12/2026", "[1]", "['a']", "NA"])
-def test_narrower_type_of_a_patched_row_after_deleted_ones_is_refused(run_command, tenant, tmp_path, cell):
-    store_released_rows(run_command, tmp_path, [None] * 4 + [{"name": "a", "value": cell}])
-    tenant.commit(Transaction().patch_where({"name": "a"}, set={"name": "b", "is_reviewed": True}))
-    (tmp_path / "log.csv").write_text("name,value\n" + f"x,{cell.replace('NA', '1')}\n" * 4 + f"a,{cell}\n")
-    assert_refused_as_retyped(run_command, tenant, "log.csv", line=6)
-
-
-def test_type_changes_of_some_of_many_columns_are_refused(run_command, tenant, tmp_path):
-    names = [f"c{index}" for index in range(24)]
-    store_released_rows(run_command, tmp_path, [{name: 1 if index % 2 else "1" for index, name in enumerate(names)}])
-    (tmp_path / "log.csv").write_text("\n".join(map(",".join, [names, ["1"] * len(names), ["x"] * len(names)])))
-    assert_refused_as_retyped(run_command, tenant, "log.csv")
-
-
-def test_rows_with_other_types_do_not_stop_a_file_with_any_column_names(run_command, tenant, tmp_path):
-    names = ["$price", "or", "in", "a.b", ".", "n" * 1100, *(f"c{index}" for index in range(2000))]
-    tenant.put_schema()
-    tenant.load([{"id": "other", **dict.fromkeys(names[1:], "1")}])
-    (tmp_path / "log.csv").write_text("\n".join(map(",".join, [names, ["1"] * len(names)])))
-    for _ in range(2):
-        run_command("import", "log.csv", "--generate-ids")
-        assert tenant.describe()["row_count"] == 2
+    row_count = sum("10001" in line for line in run_command("export").splitlines())
+    if row_count == 2:
+        pytest.fail("the record is stored twice")
+    assert row_count == 1
 
 
 def test_ambiguous_cells_need_one_lookup_for_each_batch_and_one_for_the_files(cluster, tenant, tmp_path):
@@ -357,5 +332,4 @@ def test_ambiguous_cells_need_one_lookup_for_each_batch_and_one_for_the_files(cl
         command = [EXECUTABLE, "import", "--url", proxy.url, "--tenant", tenant.name, "--generate-ids", *files]
         subprocess.run(command, check=True, env={"XDG_STATE_HOME": tmp_path})
     assert tenant.describe()["row_count"] == record_count + 3
-    # One further query reads the rows that have other types.
-    assert sum(path.endswith("/query") for path in paths) == len(files) + 2
+    assert sum(path.endswith("/query") for path in paths) == len(files) + 1

@@ -11,8 +11,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use lantern_api::{
-    CommitRequest, EdgesQuery, ErrorCode, Fields, GetQuery, NodeSet, Operation, Position,
-    Precondition, QueryRequest, ScanQuery, UpsertEdge, limits::MAX_RESULT_COUNT,
+    CommitRequest, EdgesQuery, ErrorCode, GetQuery, NodeSet, Operation, Position, Precondition,
+    QueryRequest, ScanQuery, UpsertEdge, limits::MAX_RESULT_COUNT,
 };
 use lantern_client::{Error, TenantClient, generate_request_id};
 use tokio::{sync::mpsc, task::spawn_blocking};
@@ -34,15 +34,14 @@ pub(crate) async fn check_legacy_types(
     dataset: Arc<Dataset>,
     row_count: u64,
 ) -> Result<()> {
-    let retries = OverloadRetries::default();
-    let rows = read_retyped_rows(tenant, &retries, &dataset).await.context(LEGACY_LOOKUP_ERROR)?;
     let (sender, mut receiver) = mpsc::channel(MAX_CHUNK_RECORD_COUNT);
     let generator = spawn_blocking(move || {
-        dataset.generate_retyped_ids(&rows, |record| {
+        dataset.generate_retyped_ids(|record| {
             sender.blocking_send(record).map_err(|_| anyhow!("the check has ended"))
         })
     });
-    let (mut versions, mut has_all_rows, mut id_count) = (HashMap::new(), false, 0);
+    let (retries, mut id_count) = (OverloadRetries::default(), 0);
+    let (mut versions, mut has_all_rows) = (HashMap::new(), false);
     loop {
         let (mut records, mut ids) = (Vec::new(), Vec::new());
         while ids.len() < MAX_RESULT_COUNT
@@ -78,24 +77,6 @@ pub(crate) async fn check_legacy_types(
             }
         }
     }
-}
-
-/// Returns the fields of one page of the rows that may have other types than the columns of `dataset`.
-/// Generated ids are hashes, so that page is a uniform sample of the rows that have one.
-async fn read_retyped_rows(
-    tenant: &TenantClient,
-    retries: &OverloadRetries,
-    dataset: &Dataset,
-) -> Result<Vec<Fields>> {
-    let filter = dataset.create_retyped_filter();
-    if filter.is_none() || !retries.allows_queries(tenant).await {
-        return Ok(Vec::new());
-    }
-    let query = ScanQuery { filter, limit: Some(MAX_RESULT_COUNT), ..Default::default() };
-    let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
-    let response = retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
-    let rows = response.results.into_iter().filter_map(|result| result.rows).flatten();
-    Ok(rows.map(|row| row.fields).collect())
 }
 
 /// Returns the version of each row.

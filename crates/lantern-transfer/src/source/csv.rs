@@ -207,7 +207,7 @@ impl CsvTable {
         file: &InputFile,
         column_types: &ColumnTypes,
         legacy_types: &ColumnTypes,
-        visits_all_records: bool,
+        has_unsettled_partition: bool,
         mut visit: impl FnMut(Chunk, Vec<(&str, &str)>) -> Result<()>,
     ) -> Result<()> {
         let parse_record = self.create_parser(column_types, legacy_types);
@@ -233,7 +233,7 @@ impl CsvTable {
                     cells.push((name.as_str(), text));
                 }
             }
-            if cells.is_empty() && !visits_all_records {
+            if cells.is_empty() && !has_unsettled_partition {
                 return Ok(());
             }
             let records = vec![(Location::Line(row.line), parse_record(row.clone()))];

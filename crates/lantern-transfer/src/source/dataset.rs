@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use lantern_api::{Fields, Filter, Schema, check_format_version};
+use lantern_api::{Fields, Schema, check_format_version};
 use serde_json::Value;
 
 use super::{
@@ -16,7 +16,6 @@ use super::{
     inference::TableInference,
     jsonl, parquet,
     retyped_ids::{RecordIds, list_retyped_readings},
-    stored_values::{StoredValues, create_retyped_filter},
 };
 use crate::{
     ImportArguments,
@@ -165,19 +164,11 @@ impl Dataset {
         Ok(generator)
     }
 
-    /// Returns the filter of the rows that [`Self::generate_retyped_ids`] can use, if there is a CSV column.
-    pub(crate) fn create_retyped_filter(&self) -> Option<Filter> {
-        let has_table = self.tables.iter().any(Option::is_some);
-        create_retyped_filter(&self.legacy_types).filter(|_| has_table)
-    }
-
     /// Passes to `sink` the ids of each CSV record that may have been imported under other types.
     pub(crate) fn generate_retyped_ids(
         &self,
-        stored_rows: &[Fields],
         mut sink: impl FnMut(RecordIds) -> Result<()>,
     ) -> Result<()> {
-        let stored_values = StoredValues::new(&self.legacy_types, stored_rows);
         for (file, table) in self.files.iter().zip(&self.tables) {
             // `read_chunks` reports an invalid partition or record.
             let (Some(table), Ok(partitions)) = (table, self.parse_partitions(file)) else {
@@ -188,7 +179,6 @@ impl Dataset {
                     file,
                     add_fields(chunk, partitions.clone(), &self.arguments),
                     &cells,
-                    &stored_values,
                 )
                 .map_or(Ok(()), &mut sink)
             };
@@ -198,20 +188,19 @@ impl Dataset {
                 file,
                 &self.column_types,
                 &self.legacy_types,
-                has_unsettled_partition || stored_values.has_retyped_column(),
+                has_unsettled_partition,
                 visit_record,
             )?;
         }
         Ok(())
     }
 
-    /// Returns `None` unless the only record of `chunk` is valid, needs a generated id and has another reading.
+    /// Returns `None` unless the only record of `chunk` is valid and needs a generated id.
     fn generate_record_ids(
         &self,
         file: &InputFile,
         chunk: Chunk,
         unsettled_cells: &[(&str, &str)],
-        stored_values: &StoredValues,
     ) -> Option<RecordIds> {
         let partitions = file.partitions.iter().map(|(name, text)| (name.as_str(), text.as_str()));
         let cells = Vec::from_iter(unsettled_cells.iter().copied().chain(partitions));
@@ -219,15 +208,14 @@ impl Dataset {
         let Ok(Record::Converted { fields, legacy_readings, .. }) = record else { return None };
         let generate_id = |fields: &Fields| self.id_generator.generate_id(file, location, fields);
         let legacy_fields = legacy_readings.fields.as_ref().unwrap_or(&fields);
-        let mut readings = list_retyped_readings(legacy_fields, &cells);
-        readings.extend(stored_values.list_readings(legacy_fields));
-        (!readings.is_empty() && !fields.contains_key(self.arguments.get_id_key())).then(|| {
-            RecordIds {
-                file_name: file.name.clone(),
-                location,
-                legacy_ids: legacy_readings.generate_ids(&fields, generate_id),
-                retyped_ids: readings.iter().map(generate_id).collect(),
-            }
+        (!fields.contains_key(self.arguments.get_id_key())).then(|| RecordIds {
+            file_name: file.name.clone(),
+            location,
+            legacy_ids: legacy_readings.generate_ids(&fields, generate_id),
+            retyped_ids: list_retyped_readings(legacy_fields, &cells)
+                .iter()
+                .map(generate_id)
+                .collect(),
         })
     }
 

@@ -25,7 +25,6 @@ mod parquet;
 mod quoting;
 mod range_index;
 mod retyped_ids;
-mod stored_values;
 mod tokenizer;
 
 use std::{fmt, fs::File, io::Seek};

@@ -9,7 +9,6 @@
 //! cells can have had another type: those for which the file, cut off at or after that record, gives
 //! another type than the whole input does. A typical file has few. The first cells of each column also
 //! count as unsettled, which detects a type that became narrower when records were edited or removed.
-//! That needs no stored value, so it also covers edited rows. [`super::stored_values`] covers all cells.
 
 use std::collections::VecDeque;
 
@@ -65,7 +64,7 @@ pub(super) fn list_retyped_readings(fields: &Fields, cells: &[(&str, &str)]) -> 
     readings
 }
 
-pub(super) fn set_field(fields: &mut Fields, name: &str, value: Option<Value>) {
+fn set_field(fields: &mut Fields, name: &str, value: Option<Value>) {
     match value {
         Some(value) => fields.insert(name.to_owned(), value),
         None => fields.remove(name),
@@ -73,7 +72,7 @@ pub(super) fn set_field(fields: &mut Fields, name: &str, value: Option<Value>) {
 }
 
 /// Returns the distinct values of `text` under the inferred types, and last as a string.
-pub(super) fn list_values(name: &str, text: &str) -> Vec<Option<Value>> {
+fn list_values(name: &str, text: &str) -> Vec<Option<Value>> {
     let types = INFERRED_TYPES.map(ColumnType::to_legacy_type).into_iter().filter(|column_type| {
         is_missing_value(text.trim()) || column_type.infer_value(text.trim()).is_some()
     });
