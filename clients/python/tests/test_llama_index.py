@@ -390,6 +390,36 @@ def test_reused_id_of_a_deleted_image_does_not_hide_text_nodes_silently(tenant, 
     assert retrieve_ids(VectorIndexRetriever(index, node_ids=["a"])) == ["a"]
 
 
+def test_reused_id_in_the_document_store_does_not_hide_text_nodes_silently(tenant):
+    index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
+    nodes = [TextNode(id_="a", text="seal"), TextNode(id_="b", text="lease")]
+    index.insert_nodes([ImageNode(id_="b", text="lease")])
+    index.insert_nodes(nodes)
+    index.docstore.add_documents(nodes)
+    with pytest.raises(ValueError, match="VectorIndexRetriever"):
+        index.as_retriever().retrieve("seal")
+
+
+def test_subclass_without_keyword_arguments_answers_an_async_retriever(tenant):
+    class LoggingStore(LanternVectorStore):
+        def query(self, query):
+            return super().query(query)
+
+    index = VectorStoreIndex.from_vector_store(LoggingStore(tenant), embed_model=EMBEDDING)
+    index.insert_nodes([TextNode(id_="a", text="lease"), TextNode(id_="b", text="seal")])
+    results = asyncio.run(VectorIndexRetriever(index, node_ids=["a"]).aretrieve("seal"))
+    assert [result.node_id for result in results] == ["a"]
+
+
+def test_restricted_query_does_not_read_the_variables_of_its_caller(tenant):
+    store = LanternVectorStore(tenant)
+    VectorStoreIndex.from_vector_store(store, embed_model=EMBEDDING).insert_nodes([TextNode(id_="a", text="seal")])
+    query = VectorStoreQuery(query_embedding=EMBEDDING.get_query_embedding("seal"), query_str="seal", node_ids=["a"])
+    # Before Python 3.13, reading this frame's variables would add the loop variable to the dictionary.
+    for _ in locals():
+        assert store.query(query).ids == ["a"]
+
+
 def test_index_that_records_its_text_nodes_can_be_restricted_to_one(tenant):
     store = LanternVectorStore(tenant)
     index = VectorStoreIndex.from_vector_store(store, embed_model=EMBEDDING, store_nodes_override=True)

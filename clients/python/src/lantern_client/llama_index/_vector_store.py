@@ -1,12 +1,13 @@
 """Stores each LlamaIndex node as a row."""
 
 import asyncio
-import inspect
+import traceback
 from collections.abc import Sequence
+from contextvars import ContextVar, copy_context
 from typing import Any
 
 from llama_index.core import VectorStoreIndex
-from llama_index.core.retrievers import BaseRetriever
+from llama_index.core.retrievers import VectorIndexRetriever
 from llama_index.core.schema import BaseNode, ImageNode, IndexNode, MetadataMode
 from llama_index.core.vector_stores.types import (
     BasePydanticVectorStore,
@@ -32,6 +33,8 @@ IMPLIED_PATHS = {
 }
 # The only nodes that a `VectorStoreIndex` records if its store keeps the text.
 RECORDED_NODE_CLASSES = (ImageNode, IndexNode)
+# The result of `_find_calling_index` for the thread of `aquery`, whose call stack has no retriever.
+_async_calling_index: ContextVar[VectorStoreIndex | None] = ContextVar("_async_calling_index", default=None)
 
 
 class LanternVectorStore(BasePydanticVectorStore):
@@ -86,7 +89,6 @@ class LanternVectorStore(BasePydanticVectorStore):
         self._delete_nodes({}, None)
 
     def query(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
-        index = kwargs.pop("_index", None)
         reject_arguments(kwargs)
         conversion = self._convert_filters(query.filters)
         filters: list[Filter] = []
@@ -96,7 +98,7 @@ class LanternVectorStore(BasePydanticVectorStore):
         if query.node_ids:
             # A query without a text does not come from a retriever.
             if query.query_str is not None:
-                self._check_retriever_ids(query.node_ids, [conversion.filter, *filters], index or _find_calling_index())
+                self._check_retriever_ids(query.node_ids, [conversion.filter, *filters], _find_calling_index())
             filters.append({"$id": {"$in": query.node_ids}})
         rows, similarities = self._rows.search_rows(query, conversion, filters)
         return VectorStoreQueryResult([_decode_node(row) for row in rows], similarities, [row["id"] for row in rows])
@@ -105,10 +107,9 @@ class LanternVectorStore(BasePydanticVectorStore):
         return await asyncio.to_thread(self.add, nodes, **kwargs)
 
     async def aquery(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
-        if query.node_ids:
-            # The call stack of the thread has no retriever.
-            kwargs["_index"] = _find_calling_index()
-        return await asyncio.to_thread(self.query, query, **kwargs)
+        context = copy_context()
+        context.run(_async_calling_index.set, _find_calling_index() if query.node_ids else None)
+        return await asyncio.to_thread(context.run, lambda: self.query(query, **kwargs))
 
     def _convert_filters(self, filters: MetadataFilters | None) -> FilterConversion:
         return self._rows.convert_filters(filters, IMPLIED_PATHS)
@@ -144,22 +145,17 @@ class LanternVectorStore(BasePydanticVectorStore):
 
 def _find_calling_index() -> VectorStoreIndex | None:
     """Returns the index of the innermost retriever on the call stack. LlamaIndex passes neither to a store."""
-    frame = inspect.currentframe()
-    while frame is not None and not isinstance(frame.f_locals.get("self"), BaseRetriever):
-        frame = frame.f_back
-    index = None if frame is None else getattr(frame.f_locals["self"], "_index", None)
-    return index if isinstance(index, VectorStoreIndex) else None
+    for frame, _ in traceback.walk_stack(None):
+        # Reading a frame's variables has side effects, so this reads only those of LlamaIndex's retriever.
+        if frame.f_globals.get("__name__") == VectorIndexRetriever.__module__:
+            index = getattr(frame.f_locals.get("self"), "_index", None)
+            return index if isinstance(index, VectorStoreIndex) else None
+    return _async_calling_index.get()
 
 
 def _has_recorded_ids(index: VectorStoreIndex, node_ids: list[str]) -> bool:
-    """Returns whether `index` has recorded each of `node_ids` for an image or index node.
-
-    With `store_nodes_override` it records text nodes too, which its document store tells apart.
-    """
-    if any(node_id not in index.index_struct.nodes_dict for node_id in node_ids):
-        return False
-    nodes = (index.docstore.get_document(node_id, raise_error=False) for node_id in node_ids)
-    return all(node is None or isinstance(node, RECORDED_NODE_CLASSES) for node in nodes)
+    """Returns whether `node_ids` are those that `as_retriever()` passes for an `index` that records no text node."""
+    return not index._store_nodes_override and set(node_ids) == set(index.index_struct.nodes_dict.values())
 
 
 def _list_class_names(classes: Sequence[type[BaseNode]]) -> list[str]:
