@@ -17,5 +17,7 @@ Three earlier fixes in the SDK had assumed that no index tells a list from a sca
 
 **Test.** Both cases of `test_inequality_reads_no_excluded_row_with_a_scalar` failed before the fix. `test_inequality_detects_a_patched_list_of_one_element` guards the marker after a patch.
 
+With the fix and 512 MiB of disk cache, three searches of the tester's script took 0.54, 0.26 and 0.51 s, beside 0.33 s for `==` on the warm node.
+
 **Cost.** Each `$elemMatch` takes one more lookup in the index, concurrently with the others. A path that the index cannot answer, such as one over 160 bytes, reads its rows once more.
 Rows in which a `patch_where` has set the field are still read until a merge rewrites them, and a node of 0.4.0 reads all candidates as before.
