@@ -30,7 +30,7 @@ pub const CHUNK_VECTOR_COUNT: usize = 256;
 /// A 4-bit level `u` stands for `u - LEVEL_CENTER` steps.
 pub(super) const LEVEL_CENTER: f32 = 7.5;
 /// The step, in standard deviations, of the best uniform 4-bit quantizer of a normal variable.
-const FINE_STEP: f32 = 0.3352;
+pub(super) const FINE_STEP: f32 = 0.3352;
 
 /// The coarse block and the fine codes of up to 256 vectors of one list.
 #[derive(Default)]

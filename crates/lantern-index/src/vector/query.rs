@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use lantern_api::Metric;
 
 use super::coarse_list::{RecordFields, get_head_length};
-use super::codes::{LEVEL_CENTER, RowCode};
+use super::codes::{FINE_STEP, LEVEL_CENTER, RowCode};
 use super::kernels::{MAX_SIGN_LEVEL, SignQuery, multiply_fine_code};
 use super::ranking::rank_lists;
 use super::simd::{InstructionSet, compute_dot, dispatch, fold_lanes, quantize_symmetrically};
@@ -46,6 +46,16 @@ pub(super) fn get_dot_weight(metric: Metric) -> f32 {
     if metric == Metric::Dot { 1.0 } else { 2.0 }
 }
 
+/// Returns [`RunQuery::absolute_error`] for vectors of `padded_length` values.
+///
+/// Rows rank by [`QueryVector::compute_key`], not by their true distances. The rounding error of its `f64` sums,
+/// and of the one in `key_base`, grows with the norms and not with the distance. The norms are about 1 in the space
+/// of a run, and `ROUNDING_ERROR` covers longer residuals. A Euclidean key sums differences, so its error is relative.
+fn compute_absolute_error(metric: Metric, padded_length: usize) -> f32 {
+    let term_count = if metric == Metric::Euclidean { 0 } else { padded_length };
+    UNDERFLOW_ERROR + term_count as f32 * f64::EPSILON as f32
+}
+
 /// A query in the space of one quantizer, for all runs that have it.
 pub struct RunQuery<'a> {
     pub(super) quantizer: &'a Quantizer,
@@ -61,6 +71,8 @@ pub struct RunQuery<'a> {
     /// A sort key is `key_base + key_unit *` the distance in this space.
     pub(super) key_base: f64,
     pub(super) key_unit: f64,
+    /// The error that every bound allows however near a vector is, in units of `key_unit`.
+    pub(super) absolute_error: f32,
     pub(super) confidence: Confidence,
     /// An upper bound on the [`super::NormBounds::max_norm`] of the runs that are scanned with this query.
     pub max_norm: f64,
@@ -187,6 +199,7 @@ impl<'a> RunQuery<'a> {
                     sign_step,
                     key_base,
                     key_unit,
+                    absolute_error: compute_absolute_error(transform.metric, rotated.len()),
                     confidence: query.confidence,
                     max_norm: f64::INFINITY,
                 }
@@ -242,6 +255,19 @@ impl<'a> RunQuery<'a> {
         )
     }
 
+    /// Returns the rounding errors that the estimates of a list have even if their constant and offsets are 0: one
+    /// for every vector, and one for each unit of `|r| / sqrt(length)`. Under the dot product, the terms of the
+    /// `f32` sums `<q, c>` and `<C, r>` can cancel, so their errors follow the values of `c` and of `r`.
+    #[inline(always)]
+    fn compute_rounding_errors(&self, list_index: u32) -> [f32; 2] {
+        if self.unit_query.is_empty() {
+            return [self.absolute_error, 0.0];
+        }
+        let centroid = self.quantizer.centroids.find_centroid(list_index as usize);
+        let max_value = centroid.map_or(0.0, |(_, step)| step * f32::from(i8::MAX));
+        [self.absolute_error + ROUNDING_ERROR * max_value, ROUNDING_ERROR]
+    }
+
     /// Returns the formulas for the heads and for the whole sign codes of a list. A bound stands for the sort
     /// key `key_base + key_unit * bound`, where `key_unit` must be at least that of this query.
     pub(super) fn create_list_formulas(
@@ -256,14 +282,16 @@ impl<'a> RunQuery<'a> {
         let shift_error = ROUNDING_ERROR * shift.abs() + f32::MIN_POSITIVE;
         let length = self.centred.len();
         let dot_weight = get_dot_weight(self.quantizer.get_metric());
-        let error = ROUNDING_ERROR * geometry.constant.abs() + UNDERFLOW_ERROR;
+        let [list_error, residual_error] = self.compute_rounding_errors(geometry.list_index);
+        let error = ROUNDING_ERROR * geometry.constant.abs() + list_error;
         // A residual contains the rounding error of its centroid, which can follow that of the query at any
         // distance. Each is at most half a step in each dimension, so this bounds their product.
         let centroid = self.quantizer.centroids.find_centroid(geometry.list_index as usize);
         let step_product = centroid.map_or(0.0, |(_, step)| step * self.sign_step);
         let error = 4.0 * error + dot_weight * length as f32 * step_product / 4.0;
         [get_head_length(length), length].map(|bit_count| {
-            let slack = dot_weight * self.compute_sign_error(geometry.squared_distance, bit_count);
+            let slack = dot_weight * self.compute_sign_error(geometry.squared_distance, bit_count)
+                + 4.0 * residual_error;
             BoundFormula {
                 constant: geometry.constant - error,
                 factor,
@@ -307,15 +335,19 @@ impl<'a> RunQuery<'a> {
                 let mut values = vec![0; residual.len()];
                 let step = quantize_symmetrically(&residual, i8::MAX, &mut values);
                 let dot_weight = get_dot_weight(self.quantizer.get_metric());
+                let [list_error, residual_error] =
+                    self.compute_rounding_errors(geometry.list_index);
+                // The scale of a fine code is about `FINE_STEP * |r| / sqrt(length)`.
+                let norm = compute_dot(&residual, &residual).sqrt()
+                    + residual_error / (FINE_DEVIATION * FINE_STEP);
                 ListQuery {
                     step: step * dot_weight,
                     value_sum: values
                         .iter()
                         .fold(0i32, |sum, &value| sum.wrapping_add(value.into())),
                     values,
-                    norm: compute_dot(&residual, &residual).sqrt()
-                        * dot_weight
-                        * self.confidence.get_deviation_factor(),
+                    norm: norm * dot_weight * self.confidence.get_deviation_factor(),
+                    list_error,
                     rounding_error: ROUNDING_ERROR * self.confidence.get_deviation_factor(),
                     constant: geometry.constant,
                     offset_weight,
@@ -346,6 +378,7 @@ pub struct ListQuery {
     step: f32,
     value_sum: i32,
     norm: f32,
+    list_error: f32,
     rounding_error: f32,
     constant: f32,
     offset_weight: f32,
@@ -391,7 +424,7 @@ impl ListQuery {
         let estimate = self.constant + offset - scale * self.step * dot;
         let deviation = FINE_DEVIATION * self.norm * scale
             + self.rounding_error * (self.constant.abs() + offset.abs())
-            + UNDERFLOW_ERROR;
+            + self.list_error;
         (self.key_base + self.key_unit * f64::from(estimate), self.key_unit * f64::from(deviation))
     }
 }

@@ -109,12 +109,13 @@ impl<'a> ListRanking<'a> {
 
     /// Returns the least sort key of a row at `squared_distance` from the query.
     fn convert_to_min_key(&self, squared_distance: f64) -> f64 {
-        let RunQuery { quantizer, key_unit, .. } = self.query;
+        let RunQuery { quantizer, key_unit, absolute_error, .. } = self.query;
         // |x - q|^2 = |x|^2 + |q|^2 - 2 <x, q>, where |q| is 1.
         let max_norm = self.norm_bounds.max_norm * quantizer.transform.scale;
-        match quantizer.get_metric() {
-            Metric::Dot => (squared_distance - max_norm * max_norm - 1.0) * key_unit / 2.0,
-            _ => squared_distance * key_unit,
-        }
+        let distance = match quantizer.get_metric() {
+            Metric::Dot => (squared_distance - max_norm * max_norm - 1.0) / 2.0,
+            _ => squared_distance,
+        };
+        (distance - f64::from(*absolute_error)) * key_unit
     }
 }

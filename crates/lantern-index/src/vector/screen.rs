@@ -117,14 +117,15 @@ impl ListScan<'_> {
         if self.codes.get_head_slices()[0].is_empty() || squared_distance < MIN_SQUARED_DISTANCE {
             return None;
         }
+        let max_distance = threshold / query.key_unit + f64::from(query.absolute_error);
         let ([min_norm, max_norm], squared_radius) = match query.quantizer.get_metric() {
             // |x - q|^2 = |x|^2 + |q|^2 - 2 <x, q>, where |q| is 1. The codes lack `|r|`.
             Metric::Dot => {
                 let max_norm = query.max_norm * query.quantizer.transform.scale;
                 let squared_norms = (max_norm * max_norm + 1.0) * f64::from(1.0 + DISTANCE_ERROR);
-                ([0.0, f32::INFINITY], squared_norms + 2.0 * threshold / query.key_unit)
+                ([0.0, f32::INFINITY], squared_norms + 2.0 * max_distance)
             }
-            _ => (self.codes.get_norm_range(), threshold / query.key_unit),
+            _ => (self.codes.get_norm_range(), max_distance),
         };
         let distance = squared_distance.sqrt();
         let radius = (squared_radius.clamp(0.0, f64::INFINITY) as f32).sqrt()

@@ -1,5 +1,6 @@
 //! Checks the estimates against exact distances, on every instruction set and on corrupt blocks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
@@ -465,6 +466,107 @@ fn no_row_of_a_list_is_below_its_min_key() {
             }
         }
     }
+}
+
+/// Returns the names of the bounds that exclude the exact key of one of `vectors`.
+fn find_violated_bounds(
+    index: &Index,
+    vectors: &[Vec<u8>],
+    mut query: QueryVector,
+) -> BTreeSet<&'static str> {
+    query.confidence = Confidence::Exhaustive;
+    let keys = Vec::from_iter(vectors.iter().map(|vector| query.compute_key(vector)));
+    let mut violations = BTreeSet::new();
+    for candidate in find_candidates(index, &query, vectors.len()).unwrap() {
+        let [min_key, max_key] = candidate.get_key_range(4.0);
+        if !(min_key..=max_key).contains(&keys[candidate.ordinal as usize]) {
+            violations.insert("fine code");
+        }
+    }
+    let mut queries = [RunQuery::new(&index.quantizer, &query)];
+    queries[0].max_norm = index.norm_bounds.max_norm;
+    let (query, allowed) = (&queries[0], &allow_all_rows());
+    let ranking = index.create_ranking(query, index.lists.len() > 1);
+    let mut cascade = Cascade::new(&queries, &Shortlist::new(1));
+    for (rank, &RankedList { geometry, .. }) in query.get_ranked_lists().iter().enumerate() {
+        let codes = Arc::new(index.decode_list(geometry.list_index).unwrap());
+        for (position, ordinal) in index.list_ordinals(geometry.list_index).into_iter().enumerate()
+        {
+            let (key, codes, selection) = (keys[ordinal], codes.clone(), Selection::Heads);
+            let scan = ListScan { query, geometry, codes, allowed, selection, part_index: 0 };
+            if ranking.compute_min_key(rank) > key {
+                violations.insert("list");
+            }
+            if let Some(screen) = scan.create_screen(key) {
+                let mut is_kept = false;
+                scan.apply_screen(screen, |group_index, lanes| {
+                    is_kept |= group_index == position / 32 && lanes >> (position % 32) & 1 == 1;
+                });
+                violations.extend((!is_kept).then_some("screen"));
+            }
+            let mut matches = Vec::new();
+            cascade.match_positions(scan, [position as u32].into_iter(), key, &mut matches);
+            violations.extend(matches.is_empty().then_some("sign code"));
+        }
+    }
+    violations
+}
+
+/// The keys of these rows differ by little more than the rounding error of their `f64` sums.
+#[test]
+fn bounds_contain_the_exact_keys_of_vectors_with_a_large_shared_component() {
+    let mut failures = Vec::new();
+    for (count, dimension_count, rank) in [(2000, 128, 128), (9000, 320, 320), (9000, 320, 3)] {
+        for component in [1e3, 1e6, 3e7, 1e8, 1e9, 1e12, 1e16, 1e17] {
+            let vectors = generate_vectors(count, rank - 1, 0.0, 1.0).into_iter();
+            let vectors = Vec::from_iter(vectors.map(|vector| {
+                let mut vector = [encode_values([component]), vector].concat();
+                vector.resize(4 * dimension_count, 0);
+                vector
+            }));
+            for metric in METRICS {
+                let index = build_index(metric, &vectors);
+                let queries = vectors[..3].iter().map(|row| QueryVector::new(metric, row.clone()));
+                let violations = BTreeSet::from_iter(
+                    queries.flat_map(|query| find_violated_bounds(&index, &vectors, query)),
+                );
+                if !violations.is_empty() {
+                    failures
+                        .push(format!("{metric:?}, rank {rank}, {component:e}: {violations:?}"));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// All rows tie, and the query is parallel to their mean, so only the `f32` sums of an estimate have an error.
+#[test]
+fn bounds_contain_the_exact_keys_of_residuals_that_are_perpendicular_to_the_query() {
+    let mut failures = Vec::new();
+    // The last value is the number of distinct pairs of opposite residuals.
+    let shapes = [(8, 128, 4), (16, 1000, 8), (9000, 128, 4500), (9000, 3, 4500), (9000, 64, 2)];
+    for (count, dimension_count, pair_count) in shapes {
+        for component in [1.0, 1e3, 1e5, 1e6] {
+            let residuals = generate_vectors(pair_count, dimension_count - 1, 0.0, 1.0);
+            let residuals = residuals.iter().cycle().take(count / 2);
+            let vectors = Vec::from_iter(residuals.flat_map(|residual| {
+                [1.0, -1.0].map(|sign| {
+                    let values = distance::decode_values(residual).map(|value| sign * value);
+                    encode_values([component].into_iter().chain(values))
+                })
+            }));
+            let query = encode_values((0..dimension_count).map(|index| f32::from(index == 0)));
+            let (index, query) =
+                (build_index(Metric::Dot, &vectors), QueryVector::new(Metric::Dot, query));
+            let violations = find_violated_bounds(&index, &vectors, query);
+            if !violations.is_empty() {
+                failures
+                    .push(format!("{count} x {dimension_count}, {component:e}: {violations:?}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
