@@ -24,6 +24,10 @@ use crate::vector_search::{ScanMode, get_location, parse_query_vector};
 const FUSED_DEVIATION_COUNT: f64 = 3.0;
 /// The same for an estimate that is compared with an exact key.
 const SINGLE_DEVIATION_COUNT: f64 = 4.0;
+/// [`find_decisive_candidates`] widens the range of an estimate to at most this many standard deviations,
+/// and adds at most one candidate for every `WIDENING_DIVISOR` that are reranked anyway.
+const MAX_WIDENED_DEVIATION_COUNT: f64 = 8.0;
+const WIDENING_DIVISOR: usize = 16;
 
 /// What the caller does with the hits.
 #[derive(Clone, Copy)]
@@ -132,11 +136,7 @@ async fn rerank_for_fusion(
         candidates.iter().filter(is_contender).any(|candidate| !candidate.is_exact);
     let deviation_count =
         if has_estimated_contender { FUSED_DEVIATION_COUNT } else { SINGLE_DEVIATION_COUNT };
-    let is_decisive = |candidate: &Candidate| {
-        let range = candidate.get_key_range(deviation_count);
-        !candidate.is_exact && !contender_ranges.find_overlaps(range).is_empty()
-    };
-    let indexes = Vec::from_iter((0..candidates.len()).filter(|&i| is_decisive(&candidates[i])));
+    let indexes = find_decisive_candidates(candidates, &contender_ranges, deviation_count);
     if !search.coordinator.execution.shards.is_empty() {
         // A further phase would cost more than the reads that it saves.
         replace_estimates(search, candidates, &indexes, &contenders).await?;
@@ -160,6 +160,36 @@ async fn rerank_for_fusion(
         return Ok(has_outlier);
     }
     Ok(!indexes.is_empty())
+}
+
+/// Returns the indexes of the estimates that are within `deviation_count` standard deviations of one of
+/// `contender_ranges`, or within more if that adds few.
+///
+/// Each row that ties with a contender can err by more than `deviation_count`, so among thousands of ties one
+/// often does. Wider ranges then add few candidates. Among evenly spread keys they add many, and are not needed.
+fn find_decisive_candidates(
+    candidates: &[Candidate],
+    contender_ranges: &KeyRanges,
+    mut deviation_count: f64,
+) -> Vec<usize> {
+    let find_indexes = |deviation_count: f64| {
+        let is_decisive = |candidate: &Candidate| {
+            let range = candidate.get_key_range(deviation_count);
+            !candidate.is_exact && !contender_ranges.find_overlaps(range).is_empty()
+        };
+        Vec::from_iter((0..candidates.len()).filter(|&index| is_decisive(&candidates[index])))
+    };
+    let mut indexes = find_indexes(deviation_count);
+    let max_count = indexes.len() + indexes.len() / WIDENING_DIVISOR;
+    while indexes.len() < max_count && deviation_count < MAX_WIDENED_DEVIATION_COUNT {
+        deviation_count += 1.0;
+        let widened_indexes = find_indexes(deviation_count);
+        if widened_indexes.len() > max_count {
+            break;
+        }
+        indexes = widened_indexes;
+    }
+    indexes
 }
 
 fn list_locations(candidates: &[Candidate], indexes: &[usize]) -> Vec<RowLocation> {

@@ -520,3 +520,34 @@ async fn searches_and_pages_are_exact_in_clusters_that_are_far_apart_along_an_ax
         }
     }
 }
+
+/// About 5,900 rows are orthogonal to a query, so one of their estimates often errs by four standard errors.
+#[lantern_virtual_time::test]
+async fn hybrid_search_does_not_rank_a_text_hit_behind_later_rows_that_tie_with_it() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let vectors = Vec::from_iter((0..6000).map(|_| {
+        let mut vector = vec![0.0f32; 384];
+        for _ in 0..2 {
+            vector[random.random_range(0..384)] += random.random_range(0.1..1.1);
+        }
+        vector
+    }));
+    let owner = create_vector_owner(384, "cosine").await;
+    write_vectors(&owner, "b", &vectors[1..]).await;
+    owner.commit(json!([upsert("a", json!({"v": vectors[0], "body": "word"}))])).await;
+    owner.tenant.compact().await.unwrap();
+    let mut failed_indexes = Vec::new();
+    for (index, query) in vectors[..100].iter().enumerate() {
+        let mut search = create_vector_search(query, 1);
+        search["vector"]["candidates"] = 200.into();
+        search["text"] = json!({"field": "body", "query": "word"});
+        let actual = owner.query_one(search.clone()).await.rows.unwrap().remove(0);
+        search["vector"]["exact"] = true.into();
+        let expected = owner.query_one(search).await.rows.unwrap().remove(0);
+        // A coarse code that rejects a nearer row can only raise the score.
+        if actual.id != expected.id || actual.score.unwrap() < expected.score.unwrap() {
+            failed_indexes.push(index);
+        }
+    }
+    assert!(failed_indexes.is_empty(), "the queries {failed_indexes:?} have a worse first row");
+}
