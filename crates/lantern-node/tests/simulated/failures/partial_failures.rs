@@ -357,7 +357,7 @@ fn owner_without_a_successful_write_is_replaced_on_a_degraded_store() {
 #[test]
 #[should_panic(expected = "known issue: hanging writes on a degraded store")]
 fn owner_with_hanging_writes_is_replaced_on_a_degraded_store_with_any_seed() {
-    for base_seed in 0..60 {
+    for base_seed in 0..200 {
         let violations = list_long_outages_on_degraded_stores(base_seed);
         let has_hanging_writes = |violation: &String| violation.contains("has_working_reads true");
         assert!(violations.iter().all(has_hanging_writes), "{violations:#?}");
