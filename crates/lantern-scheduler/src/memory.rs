@@ -6,9 +6,9 @@
 //!   holds. So `n` busy tenants get about `1 / (n + 1)` each, and a quiet one always finds memory.
 //!   A request never waits while it holds memory, so requests cannot deadlock. One large request of
 //!   each tenant has priority and needs less to stay free, so they do not all refuse each other.
-//! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint and one merge
-//!   may exceed the capacity, so the work that frees memory is never starved. So may one more
-//!   merge that a checkpoint waits for.
+//! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint, or several
+//!   small ones, and one merge may exceed the capacity, so the work that frees memory is never
+//!   starved. So may one more merge that a checkpoint waits for.
 //! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
 //!   the other two.
 //!
@@ -40,6 +40,12 @@ const TENANT_SLOT_COUNT: usize = 8192;
 
 /// A waiting build polls, so that releasing memory on the commit path has nobody to wake.
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A checkpoint that does not fit takes one of these permits for each such fraction of the capacity, and
+/// at most all of them. So concurrent ones exceed the capacity by a sixteenth at most. A build mostly waits
+/// for the bucket, so with one at a time, the checkpoints of hundreds of tenants would wait for half a minute.
+const CHECKPOINT_PERMIT_COUNT: u32 = 64;
+const CHECKPOINT_PERMIT_DIVISOR: u64 = 1024;
 
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,7 +119,7 @@ impl MemoryLedger {
             bytes_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             has_priority_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| false.into()).collect(),
             overcommitted_bytes: 0.into(),
-            checkpoint_overcommit: Arc::new(Semaphore::new(1)),
+            checkpoint_overcommit: Arc::new(Semaphore::new(CHECKPOINT_PERMIT_COUNT as usize)),
             merge_overcommit: Arc::new(Semaphore::new(1)),
             awaited_merge_overcommit: Arc::new(Semaphore::new(1)),
             memtable_budget: Default::default(),
@@ -138,7 +144,9 @@ impl MemoryLedger {
         let mut reservation = self.open_account(TenantKey::NODE, memory_use).record_bytes(0);
         let mut acquisition = pin!(async {
             if memory_use == MemoryUse::Checkpoint {
-                return self.0.checkpoint_overcommit.clone().acquire_owned().await;
+                let permit_bytes = (self.0.capacity / CHECKPOINT_PERMIT_DIVISOR).max(1);
+                let count = byte_count.div_ceil(permit_bytes).min(CHECKPOINT_PERMIT_COUNT.into());
+                return self.0.checkpoint_overcommit.clone().acquire_many_owned(count as u32).await;
             }
             let awaited_acquisition = async {
                 InheritedClasses::get_current().wait_for_writer().await;

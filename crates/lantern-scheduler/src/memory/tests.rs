@@ -73,7 +73,7 @@ async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memo
     let ledger = MemoryLedger::new(1_000_000);
     let replies = open_request(&ledger, "a").record_bytes(1_000_000);
     let _merge = ledger.reserve_build(MemoryUse::Merge, 1000).now_or_never().unwrap();
-    let reserve_checkpoint = || Box::pin(ledger.reserve_build(MemoryUse::Checkpoint, 1000));
+    let reserve_checkpoint = || Box::pin(ledger.reserve_build(MemoryUse::Checkpoint, 70_000));
     let first = reserve_checkpoint().now_or_never().unwrap();
     let (mut second, mut third) = (reserve_checkpoint(), reserve_checkpoint());
     assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
@@ -82,7 +82,19 @@ async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memo
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut third).await.is_err());
     drop(replies);
     let _third = third.await;
-    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 2000);
+    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 140_000);
+}
+
+#[lantern_virtual_time::test]
+async fn small_checkpoints_run_together_on_a_full_ledger_up_to_a_sixteenth_of_it() {
+    for (build_bytes, expected_count) in [(10, 64), (4000, 16), (32_000, 2), (33_000, 1)] {
+        let ledger = MemoryLedger::new(1_024_000);
+        let _replies = open_request(&ledger, "a").record_bytes(1_024_000);
+        let reserve_checkpoint =
+            |_| ledger.reserve_build(MemoryUse::Checkpoint, build_bytes).now_or_never();
+        let builds = Vec::from_iter((0..100).map_while(reserve_checkpoint));
+        assert_eq!(builds.len(), expected_count, "builds of {build_bytes} bytes");
+    }
 }
 
 #[lantern_virtual_time::test]
