@@ -8,4 +8,6 @@
 
 **Tests.** `test_scalar_operator_detects_a_nested_list` and `test_list_operator_detects_a_match_in_an_inner_list` failed before the fix. A key that literally has a dot already passed.
 
+A later tester found that `contains ["a"]` also deleted a node whose whole list is `["a"]`, as in 0.4.0. The check now refuses that too: `test_list_operand_of_contains_does_not_delete_a_node_that_equals_it` failed before.
+
 **Still open.** Under `not`, those three operators omit such a node. To detect it, each call would read every excluded row with a list, which is what [timed out for `!=`](llama-index-inequality-timed-out.md). That case is an expected failure.

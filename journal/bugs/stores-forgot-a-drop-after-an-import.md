@@ -37,3 +37,6 @@ A deletion by id reads the schema, and a search of entities takes one more query
 | `add_texts`, one id | 50, 50, 48 ms | 48, 49, 47 ms |
 | `delete`, one id | 52, 49, 55 ms | 107, 113, 109 ms |
 | `vector_query`, 100,000 entities | 3.2, 7.5, 4.1 ms | 5.1, 6.3, 8.1 ms |
+
+**What a later tester found.** A row cannot show how it lost its vector. So a graph search also raises its error after a `patch` or an `upsert` has removed one, and a deletion by filter refuses an ordinary loaded document without a vector, which 0.4.0 deleted.
+Both errors name their remedy, and the alternative is a silent omission or deletion, so they stay. The upgrade notes have both.

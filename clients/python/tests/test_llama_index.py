@@ -287,6 +287,18 @@ def test_list_operator_detects_a_match_in_an_inner_list(tenant, operator, value,
     assert list_node_ids(store) == ["inner", "outer"]
 
 
+def test_list_operand_of_contains_does_not_delete_a_node_that_equals_it(tenant):
+    store, filters = LanternVectorStore(tenant), create_filters("tags", "contains", ["a"])
+    store.add(
+        [TextNode(id_="inner", metadata={"tags": [["a"], "b"]}), TextNode(id_="b", metadata={"tags": ["a", "b"]})]
+    )
+    assert [node.node_id for node in store.get_nodes(filters=filters)] == ["inner"]
+    store.add([TextNode(id_="equal", metadata={"tags": ["a"]})])
+    with pytest.raises(ValueError, match="whole value of 'tags' in the node 'equal'"):
+        store.delete_nodes(filters=filters)
+    assert list_node_ids(store) == ["b", "equal", "inner"]
+
+
 def test_document_id_is_not_compared_as_an_instant(tenant):
     times = ["", "T00", "t00", " 00", "T00:00", "T00:00Z", "T00:00z", "T00:00 UTC", "T00:00UTC", "T00:00-00"]
     times += ["T00:00+00", "T00:00+0000", "T00:00+00:00", "T00:00:00", "T00:00:00.0", "T00:00:00,0", "T00:00:00.00"]

@@ -184,6 +184,11 @@ def _check_list(values: list[Any], condition: MetadataFilter, node_id: str) -> N
     """Raises `ValueError` if Lantern and LlamaIndex may disagree on whether `values` satisfies `condition`."""
     operands = [operand for operand in _get_values(condition) if _has_element(values, operand)]
     if condition.operator in LIST_OPERATORS:
+        if values in _get_values(condition):
+            raise ValueError(
+                f"the filter operator {condition.operator.value!r} tests the elements of a list, but its operand "
+                f"{values!r} is the whole value of {condition.key!r} in the node {node_id!r}; use any, all or =="
+            )
         if inner_operands := [operand for operand in operands if operand not in values]:
             raise ValueError(
                 f"the filter operator {condition.operator.value!r} does not test inner lists, but "

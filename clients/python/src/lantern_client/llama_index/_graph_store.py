@@ -164,8 +164,8 @@ class LanternPropertyGraphStore(PropertyGraphStore):
             lost_vector = {**lost_vector, LIST_KEYS_FIELD: {"$exists": True}}
         if (node_id := find_id(*filters, lost_vector)) is not None:
             raise ValueError(
-                f"the entity {node_id!r} has no vector, which a drop of the field may have removed; pass the entities "
-                "with their embeddings to upsert_nodes(), or build the index in a new tenant"
+                f"the entity {node_id!r} has no vector, which a drop of the field or a write may have removed; "
+                "pass the entities with their embeddings to upsert_nodes(), or build the index in a new tenant"
             )
         has_vector: Filter = {"node_type": "entity", VECTOR_FIELD: {"$exists": True}}
         if not has_results and find_id(*filters) is not None and find_id(has_vector) is None:
