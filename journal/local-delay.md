@@ -30,3 +30,42 @@ So the guess was right. The window of uploads never shrank, and the link never c
 | **Two windows by one rule. Only that of queries, warming and merges counts the local delay** | Chosen. Without a local delay they are equal |
 
 Timeouts, hedges and the admission of queries still use whole latencies, since they concern how long a request takes.
+
+## Measurements
+
+The machine was shared, with a load average of 45 to 170 on 32 cores. The node above got 6,000 commits a second for 50 s, with both builds side by side, and they swapped cores after each run. The old build was the new one with the subtraction turned off.
+
+| | One window | Two windows |
+|---|---|---|
+| Acknowledged commits a second | 2,973, 2,725, 3,760, 481 | 4,397, 4,214, 4,232, 4,853 |
+| Failed commits, of 299,821 | 123,003, 104,316, 72,210, 191,390 | 11,691, 15,975, 23,135, 2,710 |
+
+## A second loop: the memory of checkpoints
+
+I expected that this would also let a joining node relieve the first. It did not, because [checkpoints ran one at a time](bugs/checkpoints-ran-one-at-a-time-on-a-full-ledger.md) on a full ledger.
+Here the load lasted for 75 s, and a node of four cores started after about 33 s. Both columns have the two windows. Only the second run of each column directly followed the other's.
+
+| | One checkpoint beyond the ledger | A sixteenth of the ledger |
+|---|---|---|
+| Acknowledged commits a second | 3,668, 3,160 | 5,993, 5,978, 4,284 |
+| Failed commits, of 450,385 | 114,279, 164,500 | 59, 986, 51,540 |
+
+A further run of the first column lasted for 90 s, and failed 202,695 of 540,147.
+
+| Guess or option | Result |
+|---|---|
+| Handovers are slow because of long chains of reads, or for lack of CPU time | Wrong. Their builds mostly ran for under a second, after a wait of up to 37 s for memory |
+| Four more checkpoints at a time, of any size | Tried. 147,114 commits failed, and builds still waited for 30 s, because hundreds of them need under 2 MB and take about 0.4 s each |
+
+## Costs, and what stays open
+
+At 1,667 commits a second on two cores, no request failed. The builds ran side by side, and the one on the first pair of cores always used less CPU time: the old one in the first and third runs.
+
+| | Before | With both fixes |
+|---|---|---|
+| Commit p99, ms | 110, 109, 114 | 110, 112, 121 |
+| Query p99, ms | 190, 245, 351 | 206, 213, 1,217 |
+| Commits a CPU-second | 1,675, 1,380, 1,316 | 1,567, 1,541, 1,260 |
+
+I did not trace the slow queries of the last run. Under the overload, over half of the queries still fail, and over four fifths without the second node.
+No node was declared failed in these runs, so they do not explain that symptom. The full size has not been run again.

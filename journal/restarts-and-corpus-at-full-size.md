@@ -39,7 +39,7 @@ Three quarters of the refusals had the gate `checkpoints`. After the ten had joi
 My untested guess is that busy I/O threads add to the measured latency of bucket requests, so that the congestion window shrinks as if the link were full. At 79% of the load, both releases reached the bucket's read limit instead.
 I first blamed the new HTTP client, but `481366bd` has the old one and fails as many commits.
 
-No deterministic test shows this, for the same reason as for [shared sockets](bugs/excess-commits-delay-neighbours-in-shared-sockets.md).
+A later [model on one machine](local-delay.md) confirmed the guess, and found a second cause.
 
 ## 3. Fifty million rows work, slowly
 
