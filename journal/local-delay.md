@@ -50,6 +50,9 @@ Here the load lasted for 75 s, and a node of four cores started after about 33 s
 | Acknowledged commits a second | 3,668, 3,160 | 5,993, 5,978, 4,284 |
 | Failed commits, of 450,385 | 114,279, 164,500 | 59, 986, 51,540 |
 
+**The second fix is partial.** In its third run, the first 16 handovers again stayed closed for about 30 s. That build logged no waits, so the cause is not traced.
+The permits are granted in order, so a handover probably still waited behind other tenants' builds, of which a large one runs alone. Letting handovers go first is the next thing to try.
+
 A further run of the first column lasted for 90 s, and failed 202,695 of 540,147.
 
 | Guess or option | Result |

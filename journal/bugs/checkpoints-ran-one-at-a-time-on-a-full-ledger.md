@@ -7,6 +7,8 @@ In a patched build, those of handovers needed 5 to 60 MB, waited for up to 37 s,
 
 **Fix.** Checkpoints that do not fit run together, up to 64 of them and a sixteenth of the ledger. A larger one runs alone, as before.
 
+**Still open.** In one of three runs with the fix, handovers again stayed closed for about 30 s.
+
 **Cost.** Checkpoints can exceed the ledger by 3.75% of the memory limit, even if each is smaller.
 
 **Test.** `small_checkpoints_run_together_on_a_full_ledger_up_to_a_sixteenth_of_it`. The builds of `one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memory` now exceed that sixteenth. [The design](../local-delay.md) has the measurements.
