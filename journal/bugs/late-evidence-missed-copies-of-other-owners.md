@@ -29,4 +29,4 @@ In `late_evidence_reaches_a_copy_between_other_processes_although_listings_lag`,
 **Cost.** A manifest has one more entry for each takeover of the last day. A copy of such a tenant makes two lookups for each entry. After a loss, each recovering process lists all manifests and reads the changed ones, up to ten times in a day.
 A copy that the recovering process has not seen is marked when a scan reaches it, which with many tenants or lagging listings is later than the second that a direct mark takes.
 
-**What remains.** The limits of [all late evidence](paused-peers-gave-no-evidence.md): the recovering process must still run, and a node of 0.4.0 that writes the manifest or makes the copy drops the field.
+**What remains.** The limits of [all late evidence](paused-peers-gave-no-evidence.md): the recovering process must still run ([since relaxed](restart-before-late-evidence-hid-the-loss.md)), and a node of 0.4.0 that writes the manifest or makes the copy drops the field.

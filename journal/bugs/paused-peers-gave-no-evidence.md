@@ -18,6 +18,6 @@ where only new processes got it, and keep it after the stream's collection. `bac
 The model has no step for this. It adds no way to open a tenant or to delete an object, and its manifest write deposes the owner like a claim.
 
 **What remains.** Until a peer resumes, the successor sees exactly what it would see if the peers had crashed and the lost segments had never been written. It must serve within 10 s in that case, so no protocol can prevent the answers in between.
-The evidence also has no effect if the recovering process has exited by then, or if an owner of 0.4.0 rewrites the manifest, which drops the field.
+The evidence also has no effect if the recovering process has exited by then and [no affected tenant is opened again](restart-before-late-evidence-hid-the-loss.md), or if an owner of 0.4.0 rewrites the manifest, which drops the field.
 
 **Cost.** About 100 bytes of memory for a day for each tenant that is taken over. All tenants that were recovered from the stream report `corruption`, because nothing says whose batches were lost.

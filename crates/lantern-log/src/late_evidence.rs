@@ -15,6 +15,9 @@
 //! copy:                store the ends in the tombstone ──▶ look for their loss records
 //! ```
 //!
+//! The recovering process may exit before the evidence arrives. So each process that opens a tenant also
+//! remembers the ends in its manifest, and acts on evidence about one while the manifest still has it.
+//!
 //! Putting the segments back cannot repair such a tenant, because its positions may have been used
 //! again. An operator who accepts the loss deletes the loss record, and the next open clears the manifest.
 
@@ -46,11 +49,16 @@ const FIRST_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// By the stream and the slot that was taken for its end.
 pub(crate) type Recoveries = BTreeMap<(StreamId, Slot), RecoveredTenants>;
 
+#[derive(Default)]
 pub(crate) struct RecoveredTenants {
     expiry_time: Duration,
     /// An undelete starts a new incarnation, so a name stands for its tombstone and later tenants too.
     names: BTreeSet<TenantName>,
+    /// The tenants whose manifest had this end from an earlier takeover when this process opened them.
+    inherited_names: BTreeSet<TenantName>,
     first_recovery_time: Duration,
+    /// An upper bound of the time from another process's takeover to `first_recovery_time`.
+    takeover_age: Duration,
     /// The time and the following interval of the next scan. `None` until the loss record is stored.
     next_scan: Option<(Duration, Duration)>,
 }
@@ -60,6 +68,24 @@ pub struct LateLoss {
     pub tenant: TenantName,
     stream: StreamId,
     slots: Range<Slot>,
+    is_inherited: bool,
+}
+
+impl Manifest {
+    /// Returns whether this manifest has no mark yet, and depends on `end` as the end of `stream`.
+    fn needs_loss_mark(&self, stream: StreamId, end: Slot) -> bool {
+        self.truncated_stream.is_none()
+            && self.recovered_ends.iter().any(|old| (old.stream, old.slot) == (stream, end))
+    }
+}
+
+impl StoredManifest {
+    /// Returns this tombstone for a creation that takes no data from it, and so inherits no end.
+    pub fn clone_without_recovered_ends(&self) -> Self {
+        let mut tombstone = self.clone();
+        tombstone.manifest.recovered_ends.clear();
+        tombstone
+    }
 }
 
 fn get_loss_record_key(stream: StreamId) -> String {
@@ -108,17 +134,24 @@ impl Log {
         manifest.recovered_ends.retain(|end| now_seconds <= end.expiry_time_seconds);
     }
 
-    /// Remembers that the tenant of `manifest` is opened with the records of `stream` before `end`.
-    pub(crate) fn record_recovery(&self, manifest: &Manifest, stream: StreamId, end: Slot) {
+    /// Remembers the ends of `manifest`, whose tenant this process opens. `new_end` is that of this takeover.
+    pub(crate) fn record_recoveries(&self, manifest: &Manifest, new_end: Option<RecoveredEnd>) {
+        let store_time = self.0.store.bucket.get_store_time();
         let (mut recoveries, now) = (self.0.recoveries.lock(), self.0.runtime.now());
-        let tenants = recoveries.entry((stream, end)).or_insert_with(|| RecoveredTenants {
-            expiry_time: Duration::ZERO,
-            names: BTreeSet::new(),
-            first_recovery_time: now,
-            next_scan: None,
-        });
-        tenants.expiry_time = now + RECOVERY_RETENTION;
-        tenants.names.insert(manifest.tenant.clone());
+        for end in &manifest.recovered_ends {
+            let remaining_time =
+                Duration::from_secs(end.expiry_time_seconds).saturating_sub(store_time);
+            let tenants = recoveries.entry((end.stream, end.slot)).or_insert_with(|| {
+                RecoveredTenants { first_recovery_time: now, ..Default::default() }
+            });
+            tenants.expiry_time = tenants.expiry_time.max(now + remaining_time);
+            tenants.takeover_age =
+                tenants.takeover_age.max(RECOVERY_RETENTION.saturating_sub(remaining_time));
+            match new_end == Some(*end) {
+                true => tenants.names.insert(manifest.tenant.clone()),
+                false => tenants.inherited_names.insert(manifest.tenant.clone()),
+            };
+        }
     }
 
     /// Makes late evidence about the recoveries of `source` mark its copy `target` without waiting for a
@@ -140,6 +173,8 @@ impl Log {
         tombstone: &StoredManifest,
         min_position: Position,
     ) -> Result<StoredManifest, LogError> {
+        // A copy that is already known to fail must not leave the ends of `source` under its target's name.
+        check_copy_source(&self.0.store.bucket, source).await?;
         let mut tombstone = tombstone.clone();
         self.add_recovered_ends(&mut tombstone.manifest, &source.recovered_ends);
         let reserved =
@@ -157,34 +192,37 @@ impl Log {
         for (&(stream, end), tenants) in self.0.recoveries.lock().iter_mut() {
             if let Some((_, interval)) = tenants.next_scan.filter(|(time, _)| *time <= now) {
                 tenants.next_scan = Some((now + interval, interval * 4));
-                scans.push((stream, end, tenants.first_recovery_time));
+                scans.push((stream, end, tenants.first_recovery_time, tenants.takeover_age));
             }
         }
-        for (stream, end, recovery_time) in scans {
-            if let Err(error) = self.scan_manifests(stream, end, recovery_time).await {
+        for (stream, end, recovery_time, takeover_age) in scans {
+            if let Err(error) = self.scan_manifests(stream, end, recovery_time, takeover_age).await
+            {
                 tracing::warn!(%stream, %error, "a scan for the tenants of a loss record is incomplete");
             }
         }
     }
 
-    /// Finds the manifests that depend on `end` and have no mark. None is older than `recovery_time`.
+    /// Finds the manifests that depend on `end` and have no mark. None was written more than
+    /// `takeover_age` before `recovery_time`.
     async fn scan_manifests(
         &self,
         stream: StreamId,
         end: Slot,
         recovery_time: Duration,
+        takeover_age: Duration,
     ) -> Result<(), LogError> {
         let (bucket, key) = (&self.0.store.bucket, get_loss_record_key(stream));
         // Without the record, the operator has accepted the loss.
         let Some(record) = bucket.get_metadata(&key, Priority::Scan).await? else { return Ok(()) };
         // The record's time is on the clock that dates the manifests, and is not after the present.
-        let max_age = self.0.runtime.now().saturating_sub(recovery_time) + SCAN_TIME_MARGIN;
+        let max_age =
+            self.0.runtime.now().saturating_sub(recovery_time) + takeover_age + SCAN_TIME_MARGIN;
         let min_time_seconds = record.modification_time_seconds.saturating_sub(max_age.as_secs());
         let names = list_changed_tenants(bucket, min_time_seconds).await?;
         let results = visit_tenants(Vec::from_iter(names), |name| async move {
             if let Some(manifest) = self.scan_manifest(&name).await?
-                && manifest.truncated_stream.is_none()
-                && manifest.recovered_ends.iter().any(|old| (old.stream, old.slot) == (stream, end))
+                && manifest.needs_loss_mark(stream, end)
                 && let Some(tenants) = self.0.recoveries.lock().get_mut(&(stream, end))
             {
                 tenants.names.insert(name);
@@ -202,10 +240,13 @@ impl Log {
         for (&(stream, end), tenants) in recoveries.iter() {
             let slots = end..self.0.tails.get_stream(stream).get_known_min_end();
             if !slots.is_empty() {
-                losses.extend(tenants.names.iter().map(|tenant| LateLoss {
-                    tenant: tenant.clone(),
-                    stream,
-                    slots: slots.clone(),
+                losses.extend(tenants.names.union(&tenants.inherited_names).map(|tenant| {
+                    LateLoss {
+                        tenant: tenant.clone(),
+                        stream,
+                        slots: slots.clone(),
+                        is_inherited: !tenants.names.contains(tenant),
+                    }
                 }));
             }
         }
@@ -216,8 +257,20 @@ impl Log {
     /// next reads or writes the manifest. A tombstone gets the mark too, for an undelete or a copy.
     #[lantern_runtime::boxed_future]
     pub async fn store_late_loss(&self, loss: &LateLoss) -> Result<Option<NodeIdentity>, LogError> {
-        let LateLoss { tenant, stream, slots } = loss;
+        let LateLoss { tenant, stream, slots, is_inherited } = loss;
         let store = &self.0.store;
+        let mut current = match self.read_manifest(tenant).await {
+            // That tenant already reports corruption.
+            Err(LogError::Corruption { .. }) => None,
+            result => result?,
+        };
+        // The name has a new tenant, or another process has marked it and the loss may have been accepted.
+        if *is_inherited
+            && !current.as_ref().is_some_and(|stored| stored.needs_loss_mark(*stream, slots.start))
+        {
+            let marked = current.filter(|stored| stored.truncated_stream.is_some());
+            return Ok(marked.and_then(|stored| stored.manifest.owner));
+        }
         let text =
             format!("stream {stream} has lost slots {} to {}", slots.start.0, slots.end.0 - 1);
         let key = get_loss_record_key(*stream);
@@ -227,11 +280,6 @@ impl Log {
         if let Some(tenants) = self.0.recoveries.lock().get_mut(&(*stream, slots.start)) {
             tenants.next_scan.get_or_insert((self.0.runtime.now(), FIRST_SCAN_INTERVAL));
         }
-        let mut current = match self.read_manifest(tenant).await {
-            // That tenant already reports corruption.
-            Err(LogError::Corruption { .. }) => None,
-            result => result?,
-        };
         while let Some(manifest) =
             current.as_ref().filter(|manifest| manifest.truncated_stream.is_none())
         {
@@ -254,6 +302,7 @@ impl Log {
     pub fn remove_late_loss(&self, loss: &LateLoss) {
         if let Some(tenants) = self.0.recoveries.lock().get_mut(&(loss.stream, loss.slots.start)) {
             tenants.names.remove(&loss.tenant);
+            tenants.inherited_names.remove(&loss.tenant);
         }
     }
 }

@@ -79,8 +79,8 @@ pub struct Manifest {
     /// [`crate::check_loss_record`].
     #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Option::is_none")]
     pub truncated_stream: Option<StreamId>,
-    /// The recent takeovers on which the data of this name depends. A tombstone, the next tenant of the
-    /// name and a copy inherit them.
+    /// The recent takeovers on which the data of this name depends. A tombstone and a copy inherit them,
+    /// and so does the next tenant of the name if the tombstone has a history.
     #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Vec::is_empty")]
     pub recovered_ends: Vec<RecoveredEnd>,
     /// `None` when deleted. A released tenant may name its last owner, as a hint for placement.

@@ -99,6 +99,7 @@ impl Log {
             checkpoint_state,
         };
         let written = self.replace_manifest(tombstone, manifest).await?;
+        self.record_recoveries(&written, None);
         Ok(TenantLog::start(stream, written, position, Vec::new()))
     }
 
@@ -347,9 +348,7 @@ impl Recovered {
             }
             false => log.replace_manifest(Some(&claimed), manifest).await?,
         };
-        if let Some(end) = recovered_end {
-            log.record_recovery(&written, end.stream, end.slot);
-        }
+        log.record_recoveries(&written, recovered_end);
         if claimed.binding.is_some() {
             log.collect_closed_extents(&claimed, &written);
             log.schedule_blob_sweep(&written.tenant);

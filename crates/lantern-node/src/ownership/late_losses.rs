@@ -1,4 +1,4 @@
-//! Stops the tenants that this node has recovered before a peer reported the loss of their segments, and their copies.
+//! Stops the tenants that this node has recovered or opened before a peer reported the loss of their segments, and their copies.
 
 use std::{sync::Arc, time::Duration};
 

@@ -37,6 +37,11 @@ impl Router {
         tombstone: Option<Arc<StoredManifest>>,
     ) -> Result<CreationPlan, TenantError> {
         let context = self.context.tenant_context.clone();
+        // The ends in a tombstone without a history belong to a purged tenant or to a failed copy.
+        let tombstone = tombstone.map(|old| match has_history(&old) {
+            true => old,
+            false => Arc::new(old.clone_without_recovered_ends()),
+        });
         let state = match (&request.operation, tombstone.clone()) {
             (TenantOperation::CopyFrom { source }, tombstone) => {
                 return self.copy_tenant(source, request, tombstone).await;

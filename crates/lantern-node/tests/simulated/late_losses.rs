@@ -7,6 +7,10 @@ use lantern_api::{
     TenantOperation::{self, *},
 };
 use lantern_bucket::FaultProfile;
+use lantern_log::{
+    format::{decode_manifest, encode_tagged_manifest},
+    get_manifest_key,
+};
 use lantern_node::Layout;
 use serde_json::{Value, json};
 
@@ -45,9 +49,13 @@ impl LossScenario {
         scenario
     }
 
+    fn resume_peers(&self) {
+        (1..3).for_each(|offset| self.cluster.get_node((self.owner + offset) % 3).process.resume());
+    }
+
     /// Resumes the peers, and returns the key of the loss record.
     async fn deliver_evidence(&self) -> String {
-        (1..3).for_each(|offset| self.cluster.get_node((self.owner + offset) % 3).process.resume());
+        self.resume_peers();
         sleep_seconds(3).await;
         self.cluster.store.inspect_keys("losses/").pop().expect("no loss record was stored")
     }
@@ -93,6 +101,21 @@ impl LossScenario {
 
     async fn get_error_code(&self, tenant: &str, operation: TenantOperation) -> Value {
         self.send_request(tenant, operation, json!({})).await["error"]["code"].take()
+    }
+
+    /// Replaces the recovering process with one that has no memory of the recovery.
+    async fn restart_owner(&self) {
+        self.cluster.kill_node(self.owner);
+        self.cluster.start_nodes([self.owner]).await;
+    }
+
+    /// Rewrites the manifest of [`TENANT`] without the field that release 0.4.0 does not know.
+    fn remove_recovered_ends(&self) {
+        let (store, name) = (&self.cluster.store, TENANT.parse().unwrap());
+        let key = get_manifest_key(&name);
+        let mut manifest = decode_manifest(&name, &store.inspect_object(&key).unwrap()).unwrap();
+        manifest.recovered_ends.clear();
+        store.overwrite_object(&key, Some(encode_tagged_manifest(&manifest)));
     }
 
     /// Deletes the loss record `key`, and waits until the nodes have forgotten its error.
@@ -242,4 +265,141 @@ async fn late_evidence_reaches_a_copy_in_progress() {
         }
         assert_eq!(code, "corruption", "evidence after {delay_ms} ms");
     }
+}
+
+#[lantern_virtual_time::test]
+async fn failed_copy_does_not_mark_the_next_tenant_of_its_target_name() {
+    let scenario = LossScenario::start_cluster().await;
+    let store = &scenario.cluster.store;
+    // The copy passes its first check, and cannot upload its run until the loss record exists.
+    store.set_write_filter(|key| !(key.contains(TARGET) && key.contains("runs/")));
+    let evidence = async {
+        sleep_seconds(1).await;
+        scenario.deliver_evidence().await;
+        sleep_seconds(4).await;
+        store.set_write_filter(|_| true);
+    };
+    assert_eq!(tokio::join!(scenario.copy_tenant(), evidence).0, "corruption");
+    scenario.call_operation(TARGET, PutSchema, json!({})).await;
+    sleep_seconds(90).await;
+    scenario.call_operation(TARGET, Describe, json!({})).await;
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_after_a_restart_reaches_a_reopened_tenant_until_the_loss_is_accepted() {
+    let scenario = LossScenario::start_cluster().await;
+    assert!(scenario.copy_tenant().await.is_null());
+    // The manifest of the copy becomes older than the scan's time margin.
+    sleep_seconds(900).await;
+    scenario.restart_owner().await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+    let key = scenario.deliver_evidence().await;
+    for tenant in [TENANT, TARGET] {
+        assert_eq!(scenario.get_error_code(tenant, Describe).await, "corruption", "{tenant}");
+    }
+
+    scenario.accept_loss(&key).await;
+    for _ in 0..2 {
+        scenario.restart_owner().await;
+        for tenant in [TENANT, TARGET] {
+            scenario.call_operation(tenant, Describe, json!({})).await;
+        }
+        sleep_seconds(10).await;
+        assert_eq!(scenario.cluster.store.inspect_keys("losses/"), Vec::<String>::new());
+    }
+}
+
+/// Restarts the recovering process while [`TENANT`] is deleted, and then resumes the peers.
+async fn deliver_evidence_without_an_open_tenant(scenario: &LossScenario, deletion: Value) {
+    scenario.call_operation(TENANT, Delete, deletion).await;
+    scenario.restart_owner().await;
+    scenario.resume_peers();
+    sleep_seconds(10).await;
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_after_a_restart_reaches_a_tenant_that_is_undeleted_later() {
+    let scenario = LossScenario::start_cluster().await;
+    deliver_evidence_without_an_open_tenant(&scenario, json!({})).await;
+    scenario.call_operation(TENANT, Restore, json!({"request_id": "undelete"})).await;
+    sleep_seconds(3).await;
+    assert_eq!(scenario.get_error_code(TENANT, Describe).await, "corruption");
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_after_a_restart_does_not_mark_the_successor_of_a_purged_tenant() {
+    let scenario = LossScenario::start_cluster().await;
+    deliver_evidence_without_an_open_tenant(&scenario, json!({"purge": true})).await;
+    scenario.call_operation(TENANT, PutSchema, json!({})).await;
+    sleep_seconds(3).await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: no process compares the evidence")]
+async fn late_evidence_after_a_restart_reaches_a_tenant_that_is_not_opened_again() {
+    let scenario = LossScenario::start_cluster().await;
+    deliver_evidence_without_an_open_tenant(&scenario, json!({})).await;
+    let report = verify_tenants(&scenario.cluster, &[]).await;
+    assert!(!report.damaged_objects.is_empty(), "known issue: no process compares the evidence");
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: the manifest has no recovered end")]
+async fn late_evidence_after_a_restart_reaches_a_manifest_without_recovered_ends() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.cluster.kill_node(scenario.owner);
+    scenario.remove_recovered_ends();
+    scenario.cluster.start_nodes([scenario.owner]).await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+    scenario.resume_peers();
+    sleep_seconds(10).await;
+    let code = scenario.get_error_code(TENANT, Describe).await;
+    assert_eq!(code, "corruption", "known issue: the manifest has no recovered end");
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: an unmarked tenant recreates the loss record")]
+async fn accepted_loss_covers_a_tenant_that_no_scan_has_marked() {
+    let scenario = LossScenario::start_cluster().await;
+    let profile = FaultProfile { listing_lag_ms: 600_000.0, ..FaultProfile::STANDARD };
+    scenario.cluster.store.set_profile(profile);
+    assert!(scenario.copy_tenant().await.is_null());
+    scenario.call_operation(TARGET, Delete, json!({})).await;
+    scenario.restart_owner().await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+    let key = scenario.deliver_evidence().await;
+    scenario.accept_loss(&key).await;
+    scenario.restart_owner().await;
+    scenario.call_operation(TARGET, Restore, json!({"request_id": "undelete"})).await;
+    sleep_seconds(3).await;
+    let keys = scenario.cluster.store.inspect_keys("losses/");
+    assert!(keys.is_empty(), "known issue: an unmarked tenant recreates the loss record");
+}
+
+#[lantern_virtual_time::test]
+async fn repeated_scan_marks_an_unopened_copy_although_listings_lag() {
+    let scenario = LossScenario::start_cluster().await;
+    let profile = FaultProfile { listing_lag_ms: 60_000.0, ..FaultProfile::STANDARD };
+    scenario.cluster.store.set_profile(profile);
+    assert!(scenario.copy_tenant().await.is_null());
+    scenario.restart_owner().await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+    let key = scenario.deliver_evidence().await;
+    sleep_seconds(90).await;
+    assert!(verify_tenants(&scenario.cluster, &[TARGET]).await.damaged_objects.contains_key(&key));
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: the recovered end has expired")]
+async fn late_evidence_reaches_a_tenant_over_a_day_after_its_takeover() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.cluster.kill_node(scenario.owner);
+    sleep_seconds(25 * 3600).await;
+    scenario.cluster.start_nodes([scenario.owner]).await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+    scenario.resume_peers();
+    sleep_seconds(10).await;
+    let code = scenario.get_error_code(TENANT, Describe).await;
+    assert_eq!(code, "corruption", "known issue: the recovered end has expired");
 }
