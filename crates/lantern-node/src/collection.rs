@@ -10,7 +10,7 @@ mod sweep;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, stream};
 use lantern_api::{TenantName, TenantOperation};
 use lantern_log::Collection;
 use lantern_runtime::Pool;
@@ -21,6 +21,8 @@ use crate::{
 };
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A collection makes about 90 reads with the priority of the log, and a crash loop leaves hundreds of streams.
+const COLLECTION_CONCURRENCY: usize = 4;
 
 const CHECKPOINT_CONCURRENCY: usize = 32;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -76,12 +78,13 @@ impl Collector {
                     && (backoffs.entry(stream.to_string()).or_insert(Backoff::new(now)))
                         .start_attempt(now)
             });
-            let collections = join_all(due_streams.map(|stream| {
+            let collections = Vec::from_iter(due_streams.map(|stream| {
                 let is_final_pass = trimmed_streams.contains_key(stream);
                 self.collect_stream(stream, is_final_pass)
                     .map(move |is_trimmed| (stream, is_trimmed))
             }));
-            for (stream, is_trimmed) in collections.await {
+            let results = stream::iter(collections).buffer_unordered(COLLECTION_CONCURRENCY);
+            for (stream, is_trimmed) in results.collect::<Vec<_>>().await {
                 if is_trimmed {
                     let interval_count = SWEEP_DELAY.div_duration_f64(COLLECTION_INTERVAL) as u32;
                     trimmed_streams.entry(stream.clone()).or_insert(interval_count);

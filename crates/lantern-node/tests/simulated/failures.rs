@@ -3,6 +3,7 @@
 mod audit_faults;
 mod bucket_outage;
 mod cold_restart;
+mod crash_loop;
 mod delayed_writes;
 mod detection;
 mod lost_responses;
