@@ -75,6 +75,8 @@ pub struct TransferTest {
 pub(crate) struct BucketState {
     /// The start of the first poll since the last successful one.
     pub pending_poll_start: Option<Duration>,
+    /// The end of the latest poll that took at most [`MAX_HEALTHY_LATENCY`].
+    pub last_timely_poll_time: Duration,
     /// The start of the latest successful read of the member list.
     pub last_list_read_start: Duration,
     /// The append time and the length of the oldest unconfirmed record.
@@ -90,6 +92,8 @@ pub(crate) struct BucketState {
     pub counted_stall: Duration,
     /// What a witness must transfer to show that it does better than this node.
     pub required_test: Option<TransferTest>,
+    /// The size of `required_test` without the recently downloaded bytes.
+    pub required_upload_bytes: u64,
     /// The transfer for which this node has failed. A failed node drops its records, which ends their
     /// wait, so the stall goes on until the node has passed the tests of a witness and this one.
     pub failed_test: Option<TransferTest>,
@@ -310,6 +314,8 @@ impl Cluster {
                         .is_some_and(|start| now > start + MAX_HEALTHY_LATENCY)
                     {
                         state.extend_slow_period(now, now);
+                    } else {
+                        state.last_timely_poll_time = now;
                     }
                 }
                 Ok(Ok(Err(error))) => tracing::warn!(%error, "cannot poll the bucket"),
@@ -351,6 +357,11 @@ impl Cluster {
             None => (stall.min(max_stall.saturating_sub(transfer_time)))
                 .max(self.measure_poll_stall(state).min(max_stall)),
         };
+        if state.failed_test.is_none() {
+            let stored_bytes =
+                state.measure_increase(THROUGHPUT_SAMPLE_COUNT, |metrics| metrics.stored_bytes);
+            state.required_upload_bytes = test.size.max(stored_bytes);
+        }
         let test = TransferTest { size: test.size.max(recent_bytes), ..test };
         state.required_test = state.failed_test.or((!stall.is_zero()).then_some(test));
 

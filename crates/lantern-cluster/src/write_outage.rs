@@ -49,16 +49,20 @@ impl TimelyWrites {
 
 impl Cluster {
     /// A large transfer may fill a slow link and so delay all small writes. While other requests
-    /// succeed, only a witness that makes the same transfer can judge that.
+    /// succeed, only a witness that makes the same transfer can judge that. Downloads that fill the link
+    /// delay the poll too, so they count only if no poll within [`TIMELY_WRITE_WINDOW`] was timely.
     fn needs_write_outage_test(&self) -> bool {
         let has_writing_peer = (self.get_view().members.iter()).any(|member| {
             member.peer != self.0.local && member.is_reachable && member.report.has_timely_writes
         });
-        let state = &self.0.state.lock().bucket;
+        let (state, now) = (&self.0.state.lock().bucket, self.0.runtime.now());
+        let has_timely_poll = now < state.last_timely_poll_time + TIMELY_WRITE_WINDOW;
+        let transfer_bytes = (state.required_test)
+            .map(|test| if has_timely_poll { state.required_upload_bytes } else { test.size });
         has_writing_peer
             && !state.counted_stall.is_zero()
-            && self.0.runtime.now() >= state.last_store_time + MIN_TIME_WITHOUT_SUCCESS
-            && (state.required_test.is_some_and(|test| test.size <= MAX_SMALL_UPLOAD_BYTES)
+            && now >= state.last_store_time + MIN_TIME_WITHOUT_SUCCESS
+            && (transfer_bytes.is_some_and(|size| size <= MAX_SMALL_UPLOAD_BYTES)
                 || self.0.bucket.get_health().time_since_success >= MIN_TIME_WITHOUT_SUCCESS)
     }
 

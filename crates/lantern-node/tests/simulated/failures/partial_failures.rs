@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lantern_api::TenantOperation::{Checkpoint, Commit};
+use lantern_api::TenantOperation::{Checkpoint, Commit, Compact, Query};
 use lantern_bucket::{Connectivity, FaultProfile, simulated::Latency};
 use lantern_node::{Layout, NodeOptions};
 use lantern_virtual_time::run_with_seed;
@@ -365,6 +365,79 @@ fn owner_with_hanging_writes_is_replaced_on_a_degraded_store_with_any_seed() {
             violations.is_empty(),
             "known issue: hanging writes on a degraded store: {violations:#?}"
         );
+    }
+}
+
+/// This many rows of 20 KB exceed the size of 8 MiB up to which the cache downloads an object whole.
+const COLD_ROW_COUNT: usize = 1000;
+
+/// Starts three nodes, of which the owner of `lab` has cached none of its [`COLD_ROW_COUNT`] rows.
+async fn start_with_cold_owner(seed: u64) -> (TestCluster, TestNode, usize) {
+    let cluster = TestCluster::start_with_seed(1, create_options(Layout::Shared), seed).await;
+    cluster.create_tenant(0, "lab").await;
+    for id in 0..COLD_ROW_COUNT {
+        measure_commit(&cluster, 0, &[create_upsert(&cluster, id, 20_000)]).await;
+    }
+    assert_eq!(cluster.call_operation(0, "lab", Compact).await.status, 200);
+    cluster.start_nodes(1..4).await;
+    cluster.kill_node(0);
+    measure_commit(&cluster, 1, &[create_upsert(&cluster, 0, 32)]).await;
+    let owner = (1..4).find(|index| cluster.get_metrics(*index).open_tenant_count > 0).unwrap();
+    (cluster.clone(), cluster.get_node(owner), owner % 3 + 1)
+}
+
+/// Sends a query of another row at each `interval`, without waiting for the replies.
+async fn query_rows(cluster: &TestCluster, index: usize, row_count: usize, interval: Duration) {
+    let query_row = async |id: usize| {
+        sleep(interval * id as u32).await;
+        let query =
+            json!({"allow_stale": true, "queries": [{"type": "get", "ids": [id.to_string()]}]});
+        cluster.send_request(index, "lab", Query, &query).await;
+    };
+    join_all((1..row_count).map(query_row)).await;
+}
+
+#[test]
+fn owner_with_hanging_writes_and_uncached_reads_is_replaced_on_a_throttling_store() {
+    let outages = [0, 1, 2, 3].map(|index| {
+        let seed = 1000 * read_seed() + index;
+        run_with_seed(seed, async {
+            let (cluster, owner, ingress) = start_with_cold_owner(seed).await;
+            let profile = Fault::Throttled(0.3).create_profile();
+            cluster.store.set_profile(profile);
+            sleep_seconds(6).await;
+            let profile =
+                FaultProfile { held_write_probability: 1.0, max_hold_ms: 86_400_000.0, ..profile };
+            owner.store.set_client_profile(Some(profile));
+            let upserts = [create_upsert(&cluster, 0, 32)];
+            let queries = query_rows(&cluster, ingress, 150, Duration::from_millis(250));
+            tokio::join!(measure_commit(&cluster, ingress, &upserts), queries).0
+        })
+    });
+    assert!(outages.iter().all(|outage| *outage < MAX_OUTAGE), "{outages:?}");
+}
+
+/// The queries request 2 MB a second, so the responses to the owner's writes wait behind them.
+#[test]
+fn owner_whose_downloads_fill_its_link_keeps_its_tenants_on_a_throttling_store() {
+    for link_bytes_per_second in [250e3, 1250e3] {
+        run_with_seed(read_seed(), async {
+            let (cluster, owner, ingress) = start_with_cold_owner(read_seed()).await;
+            let profile = Fault::Throttled(0.3).create_profile();
+            cluster.store.set_profile(profile);
+            sleep_seconds(6).await;
+            owner.store.set_client_profile(Some(FaultProfile { link_bytes_per_second, ..profile }));
+            let initial_count = count_takeovers(&cluster);
+            let send_commits = async {
+                for _ in 0..20 {
+                    measure_commit(&cluster, ingress, &[create_upsert(&cluster, 0, 32)]).await;
+                    sleep(Duration::from_millis(500)).await;
+                }
+            };
+            let queries = query_rows(&cluster, ingress, COLD_ROW_COUNT, Duration::from_millis(10));
+            tokio::join!(send_commits, queries);
+            assert_eq!(count_takeovers(&cluster), initial_count, "{link_bytes_per_second} B/s");
+        });
     }
 }
 
