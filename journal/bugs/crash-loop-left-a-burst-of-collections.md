@@ -4,6 +4,7 @@
 
 **Cause.** Each process leaves an orphaned stream, and a node collected all of its due streams at once. Each collection makes about 90 reads with the priority of the log. Why 0.4.0 bears the same burst better was not traced.
 
-**Fix.** A node collects four streams at a time.
+**Fix.** A node collects four streams at a time, the newest first. In the order of the member list, a short-lived process never reached the newest stream, whose collection starts its tenants' checkpoints.
+The test's crash loop then got a 503, probably because each takeover read more streams than the one before.
 
 **Test.** `many_orphaned_streams_are_collected_without_a_burst_of_reads` saw 27,216 reads in one second before the fix. Its first version bounded the latency of commits, and passed without the fix, probably because the simulation has no sockets.

@@ -72,7 +72,8 @@ impl Collector {
             backoffs.retain(|stream, _| view.orphaned_streams.contains(stream));
             trimmed_streams.retain(|stream, _| view.orphaned_streams.contains(stream));
             trimmed_streams.values_mut().for_each(|count| *count = count.saturating_sub(1));
-            let due_streams = view.orphaned_streams.iter().filter(|stream| {
+            // The newest come first, because their tenants' checkpoints shorten the next takeover.
+            let due_streams = view.orphaned_streams.iter().rev().filter(|stream| {
                 view.choose_home(stream) == Some(self.context.get_local())
                     && trimmed_streams.get(*stream).is_none_or(|count| *count == 0)
                     && (backoffs.entry(stream.to_string()).or_insert(Backoff::new(now)))
