@@ -8,3 +8,5 @@
 The test's crash loop then got a 503, probably because each takeover read more streams than the one before.
 
 **Test.** `many_orphaned_streams_are_collected_without_a_burst_of_reads` saw 27,216 reads in one second before the fix. Its first version bounded the latency of commits, and passed without the fix, probably because the simulation has no sockets.
+
+**Cost.** A stream whose reads hang or always get 503 holds one of the four for about 30 s. Beside eight such streams, a model tester's intact one was trimmed after 130 s instead of 38.

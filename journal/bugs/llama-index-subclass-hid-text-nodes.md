@@ -5,7 +5,7 @@
 **Cause.** The store recognized the ids that an index records by two class names in the present rows. An index keeps such an id after its row is deleted or replaced.
 
 **Fix.** The store also takes the names of all subclasses that the process has defined. For a reused id it asks the index, which it finds through the retriever on the call stack.
-It raises the error if `node_ids` are exactly the ids that this index has recorded, without `store_nodes_override`, and they hide a text node.
+It raises the error if that index has recorded all of `node_ids` for image or index nodes, and they hide a text node.
 
 | Option for a reused id | Result |
 |---|---|
@@ -22,7 +22,10 @@ It raises the error if `node_ids` are exactly the ids that this index has record
 `test_reused_id_of_a_deleted_image_does_not_hide_text_nodes_silently`, which loads a persisted index and also uses `aretrieve`. `test_index_that_records_its_text_nodes_can_be_restricted_to_one` guards against a false error.
 
 **Regressions of the first version,** which a model tester found. It read the variables of every frame, which kept them alive and changed a caller's `locals()`. It passed the index to `query` as an argument, which a subclass may not accept.
-And it took a text node in the document store for proof that the index records text nodes. It now reads only the retriever's own frame, uses a context variable, and compares the ids. Three more tests failed before that.
+It now reads only the retriever's own frame, and uses a context variable. Two more tests failed before that.
+
+**Still open.** If the program also adds the text node to the document store, the index looks like one that was built with `store_nodes_override`, which LlamaIndex does not persist.
+I tried to ignore the document store. The next tester then got a false error for every such index after a reload, so that was undone, with two tests that failed on it. `test_reused_id_in_the_document_store_does_not_hide_text_nodes_silently` is an expected failure.
 
 **Cost.** A retriever that its caller restricts to such ids gets the error too. The store reads the private attributes `_index` and `_store_nodes_override`, so these tests must pass before the range of LlamaIndex's versions grows.
 A wrapper that calls the store in another thread hides the retriever, and leaves only the check of the rows.

@@ -154,8 +154,14 @@ def _find_calling_index() -> VectorStoreIndex | None:
 
 
 def _has_recorded_ids(index: VectorStoreIndex, node_ids: list[str]) -> bool:
-    """Returns whether `node_ids` are those that `as_retriever()` passes for an `index` that records no text node."""
-    return not index._store_nodes_override and set(node_ids) == set(index.index_struct.nodes_dict.values())
+    """Returns whether `index` has recorded each of `node_ids` for an image or index node.
+
+    With `store_nodes_override`, which is not persisted, it records text nodes too. Its document store has those.
+    """
+    if index._store_nodes_override or any(node_id not in index.index_struct.nodes_dict for node_id in node_ids):
+        return False
+    nodes = (index.docstore.get_document(node_id, raise_error=False) for node_id in node_ids)
+    return all(node is None or isinstance(node, RECORDED_NODE_CLASSES) for node in nodes)
 
 
 def _list_class_names(classes: Sequence[type[BaseNode]]) -> list[str]:
