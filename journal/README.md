@@ -124,6 +124,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A draining node keeps answering queries](rolling-restart-at-full-size.md)
 - [Sessions on the holders of shards](shard-sessions.md)
 - [Judging a partly failed node](stalls-and-witnesses.md)
+- [The wait for a thread is no congestion of the link](local-delay.md)
 - [A larger window of warming gained on one machine, and not at full size](warming-window.md)
 - [Queries stay off the bucket while roles and runs change](warm-role-changes.md)
 - [Short visits evicted steadily queried tenants](short-visits.md)
@@ -209,6 +210,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Measurements of earlier builds](earlier-measurements.md)
 - [Ordering hot functions and calling them directly gains too little](code-layout.md)
 - [`customer` at full size after the work on speed](customer-after-the-speed-work.md)
+- [`customer` at full size in the final check: one failure can start a cascade](customer-in-the-final-check.md)
 
 ## Testing and reviews
 
@@ -232,3 +234,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Independent checks of the fixes in 0.4.1](check-of-the-fixes-in-0.4.1.md)
 - [Two older scripts that stopped in their set-up](older-scripts-adapted.md)
 - [An independent check of the faster searches](check-of-the-speed-work.md)
+- [The final check of 0.4.1](final-check-of-0.4.1.md)

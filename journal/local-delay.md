@@ -71,4 +71,4 @@ At 1,667 commits a second on two cores, no request failed. The builds ran side b
 | Commits a CPU-second | 1,675, 1,380, 1,316 | 1,567, 1,541, 1,260 |
 
 I did not trace the slow queries of the last run. Under the overload, over half of the queries still fail, and over four fifths without the second node.
-No node was declared failed in these runs, so they do not explain that symptom. The full size has not been run again.
+No node was declared failed in these runs, so they do not explain that symptom. [At full size](customer-in-the-final-check.md), five nodes now carry the commits, but that symptom remains.
