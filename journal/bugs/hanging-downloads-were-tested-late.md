@@ -1,4 +1,4 @@
-# A node whose larger downloads hung was replaced after more than 10 s
+# A node whose larger downloads hung was replaced after more than 10 s (partly open)
 
 **Found by** the simulation: seed 4002015, and seeds 2004225 and 2004938 on an earlier build. Only the first was traced.
 
@@ -39,3 +39,25 @@ With 240 values of `LANTERN_TEST_SEED`, the 720 cases have a median of 9.1 s, an
 Larger downloads become overdue later, and were not measured.
 
 **Cost.** A download that is unanswered for about 1.2 s, where it was 2.9 s, causes one test upload and download of its size. A node runs one such test at a time, and none over 16 KiB while its small requests are slow.
+
+**Open.** A model tester who had not written the fix found that it gains about 1 s on real processes, which is not enough under load. The test above has one tenant and one commit.
+The tester gave each of nine tenants two patches a second of mostly uncached rows, and paused a third node for 1 s. After 6 s, a proxy made the owner's responses of over 2,800 bytes hang.
+
+| Real processes | Slowest commit in seconds, with retries |
+|---|---|
+| Before the fix | 11.3, 11.3, 11.4 |
+| After the fix | 9.9 (fault 3 s after the pause), 10.1, 10.2, 10.3, 10.3, 10.3, 10.5, 10.6 |
+| After the fix, without the pause | 8.0, 8.1, 8.2 (the last at 100 Mbit/s) |
+| 0.4.0 | 9.4 (one run) |
+
+By the code and one log, the verdict comes about 9 s after the fault, and the takeovers of five tenants then take 1.1 to 1.4 s. The machine's load average was 50 to 70, which may explain a few tenths of a second.
+
+`busy_owner_with_hanging_downloads_is_replaced_after_congestion` is an expected failure with those patches, on virtual time. With the standard links it failed too rarely for a stable test, and more tenants did not change that, so it uses 100 Mbit/s.
+
+| Virtual time | Seeds over 10 s | Slowest commit | Without the pause |
+|---|---|---|---|
+| 9 tenants of 200 rows of 20 kB | 1 of 40 | 9.2 to 10.1 s | 7.5 to 8.1 s |
+| 15 tenants | 1 of 40 | 9.4 to 10.1 s | 7.6 to 8.1 s |
+| 9 tenants, 200 Mbit/s | 3 of 25 | 9.5 to 10.2 s | 7.7 to 8.2 s |
+| 9 tenants, 100 Mbit/s (the test) | 19 of 25 | 9.7 to 10.3 s | 7.8 to 8.4 s |
+| 9 tenants of 8 rows of 900 kB | 3 of 6 | 9.7 to 11.3 s | 7.9 to 9.4 s |

@@ -33,3 +33,20 @@ One attempt was not chosen, because a single 503 would then fail a node that had
 
 **Open.** `owner_with_hanging_writes_is_replaced_on_a_degraded_store_with_any_seed` stays an expected failure. The first verdict still needs 64 consecutive failures, which a lucky write
 or a gap in the witness's reports restarts. With slow reads, the takeover itself took up to 3.4 s. Tolerating one success needs 81 attempts for the same error rate, which delays every such takeover by 0.85 s. It was not built.
+
+**Under load, it is the usual case, and a regression from 0.4.0.** The rates above hold only for one commit on an idle cluster. A model tester who had not written the fix ran real processes with nine tenants of 200 small rows,
+two patches a second for each, and about 20 queries a second in all. The store answered 30% of all requests with 503. After 6 s, it also held each of the owner's writes for 0 to 60 s.
+
+| Real processes | Slowest commit in seconds, with retries |
+|---|---|
+| This release | 6.3, 8.5, 12.7, 14.0, 14.9, 17.4, 21.8, and 26.8 without any takeover in the fault's 25 s |
+| This release, with writes that never end | 6.2, 7.6, 7.7 |
+| 0.4.0 | 5.7, 6.3 |
+| Both faults start together | 22.0, and 16.5 on an earlier build |
+| Reads of 700 ms instead of the 503s | 31.1, and 24.6 on an earlier build |
+
+The cause is a guess, which the runs with writes that never end support. Under load, more PUTs are in flight, and they wait for longer than a test write's 0.5 s.
+Each one that succeeds sets `last_store_time`, which ends the test (`needs_write_outage_test`) and restarts its count of 64.
+
+`busy_owner_with_held_writes_is_replaced_on_a_throttling_store` is an expected failure with those patches and no queries, on virtual time. Of 40 seeds, 31 exceed 10 s, and the longest takes 26.8 s.
+With writes that never end, none does, and the longest takes 9.5 s. With 15 tenants instead of nine, one seed in 40 takes 10.1 s even then.

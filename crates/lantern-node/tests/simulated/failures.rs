@@ -10,6 +10,7 @@ mod lost_responses;
 mod member_list;
 mod partial_failures;
 mod refused_connections;
+mod stalls_under_load;
 mod unreadable_keys;
 mod zone_loss;
 
