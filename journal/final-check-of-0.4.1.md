@@ -15,6 +15,21 @@ Nine model testers used unchanged binaries, and none had written the code. Four 
 
 So the testers never reached a round without finds. The last change of LlamaIndex's retriever check has had no further tester.
 
+## On the last build
+
+These ran on `c4806e0c`, mostly beside each other. Later commits change only that check, tests and documents.
+
+| Check | Result |
+|---|---|
+| The record under faults | No violation of 138 promises in four runs with 75,000 commits, 208,000 reads and 101 faults. A fifth run stopped in its harness, and was not fully checked |
+| Its checkers | They caught 292 of 294 falsified records. They do not compare the scores of prefix searches, and one accepts final reads that all fail, which none did |
+| A rolling upgrade from 0.4.0, and the buckets and backups of all five releases | All pass. The upgrade stopped commits for at most 1.8 s |
+| The scripts of the bugs of 0.4.0 | 117 of 123 pass. MinIO's lock of 31 s is a known issue. Two need a starting node that listens, and their adapted copies passed on an earlier build. One gets an intended `ValueError`, and two need a Kubernetes server, which was not installed |
+| The scripts of the bugs before it | 136 of 143 pass. Five are outdated or stop in their set-up as with 0.4.0, one gets an intended `ValueError`, and one needs a driver that was not built |
+| The simulation | 10,000 new seeds from 8000000 pass, and 1,000 with `--history` from 9000000 |
+| The mutations | All 41 are detected |
+| [The eight-node model](../docs/benchmarks.md#the-eight-node-model) | 0.94 times the commits a CPU-second of 0.4.0, where the build before these fixes had 1.01 on another day. So they may cost up to 7%, which was not traced |
+
 ## Leads
 
 - "cache copy is unusable: checksum mismatch" appears with small caches and no injected damage. A read that races with the eviction of a file's end fails its check by design, which probably explains it. No answer was wrong.
@@ -37,6 +52,7 @@ A model that had not written them read every test that had lost lines since 0.4.
 | Four expected failures | They accepted more than their own bug. Each has a bound now, or passes |
 | `pages_of_an_approximate_search_return_each_row_once` | **Still weaker**: it needs a fixture in which a vector search misses a row |
 | `locked_slot_blocks_no_takeover` | **Still weaker**: its lock lasts 20 s, and no test has one of 31 s |
+| `one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memory` | As strict for large builds, and a new test covers small ones |
 | Those of the console, vectors, shards, restores, hedges, expired writes and damaged streams, and the deleted test of `!=` | As strict, moved or justified |
 
 The same reader found these statements of the guarantees weaker than in 0.4.0. Evidence of a lost object must come from a reachable node. The 20 s of a write exclude an upload that makes progress, and a partition before its arrival.
