@@ -19,7 +19,7 @@ One query gave a wrong answer, and one replaced test was weaker than its origina
 | | Traversals find shortest paths and all followed edges. No PageRank score is too high | **Broken by self-loops** (find 1) |
 | [Ranking](../docs/ranking.md) | Thresholds, boosts and diversity follow their formulas | Held |
 | [Access](../docs/access.md#tokens-limited-to-rows) | No reply depends on a hidden row | Held |
-| [Shards](../docs/cluster.md#shards) | The answers are those of an unsharded tenant, and one failed holder fails no query | Held |
+| [Shards](../docs/placement.md#shards) | The answers are those of an unsharded tenant, and one failed holder fails no query | Held |
 | [Upgrades](../docs/upgrading.md) | Nodes run beside 0.3.0 under load, and can be rolled back | Held |
 
 ## Recorded runs

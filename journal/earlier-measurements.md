@@ -708,7 +708,7 @@ for each node, and the excess is refused. Each run measures 20 s.
 | Nodes | Answered queries a second | Commit p99, ms |
 |---|---|---|
 | 1 | 820, 693, 695 | 121, 126, 124 |
-| 4, of which 3 are [readers](../docs/cluster.md#readers) | 2,775, 2,743, 2,515 | 130, 171, 163 |
+| 4, of which 3 are [readers](../docs/placement.md#readers) | 2,775, 2,743, 2,515 | 130, 171, 163 |
 
 Four nodes answer 3.4 to 4.0 times the queries of one, against a target of 3.
 

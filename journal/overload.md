@@ -5,7 +5,7 @@ read limit and starved warming; slow readers led to more readers, which were col
 and downloads stalled the log. Each reaction to an overload needed more of the scarce resource.
 
 **Decision.** The work that ends an overload gets fixed shares, queries get the rest, and the planner changes as little as it can.
-[The manual](../docs/cluster.md#overload) lists what remains, and [benchmarks](earlier-measurements.md#customer-on-separate-machines) has the results.
+[The manual](../docs/overload.md#overload) lists what remains, and [benchmarks](earlier-measurements.md#customer-on-separate-machines) has the results.
 
 | Deleted | Instead |
 |---|---|

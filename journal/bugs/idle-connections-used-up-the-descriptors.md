@@ -4,7 +4,7 @@
 
 **Cause.** Only memory limited the connections. One that sent nothing was not counted at all.
 
-**Fix.** Accepted connections take at most 11/16 of the limit, in [three steps](../../docs/cluster.md#file-descriptors). The last step holds only connections that end within seconds and those of peers,
+**Fix.** Accepted connections take at most 11/16 of the limit, in [three steps](../../docs/overload.md#file-descriptors). The last step holds only connections that end within seconds and those of peers,
 so the accept queue keeps moving. Closing the oldest idle connection was the other option; it races with the client's next request, and a reply with `Connection: close` does not.
 
 **Tests.** `descriptor_limit.rs`. On the old code, a new request waited for the test's 90 s, and none was refused.
