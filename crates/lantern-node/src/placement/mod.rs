@@ -188,14 +188,13 @@ impl Placement {
         self.context.runtime.now() < open.open_time + MIN_RESIDENCE_TIME
     }
 
-    /// Returns whether the planner may move `open`. A drain moves any tenant.
+    /// Returns whether the planner may move `open`. A drain moves any tenant. Cursors never block a move:
+    /// the owner cannot tell an abandoned one from one in use, so a busy tenant always has some.
     fn is_movable(&self, open: &OpenTenant) -> bool {
-        let statistics = open.tenant.get_statistics();
         self.context.options.is_rebalancing_enabled
             && self.context.is_ready()
             && open.get_idle_time(self.context.runtime.now()) < MAX_MOVED_IDLE_TIME
-            && !statistics.has_cursors
-            && statistics.failure.is_none()
+            && open.tenant.get_statistics().failure.is_none()
             && !matches!(self.moves.lock().get(&open.name), Some(MoveState::Failed { .. }))
     }
 }

@@ -78,7 +78,7 @@ impl Placement {
     async fn run_planned_move(self: Arc<Self>, open: Arc<OpenTenant>, target: Peer) {
         let run_bytes = open.tenant.get_statistics().run_bytes;
         let download_time = Duration::from_secs(run_bytes / MIN_WARMING_BYTES_PER_SECOND);
-        // The plan may change, or a cursor be opened, while the target is warming.
+        // The plan may change while the target is warming.
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
         };

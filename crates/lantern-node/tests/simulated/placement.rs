@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lantern_api::TenantOperation;
 use lantern_node::{Layout, NodeOptions};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     harness::{LAYOUTS, TestCluster, create_options, sleep_seconds},
@@ -102,6 +102,36 @@ async fn new_nodes_take_their_share_and_give_it_back() {
     traffic.set_ingress_nodes(0..3);
     traffic.finish().await.assert_no_errors(1.5);
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[lantern_virtual_time::test]
+async fn cursors_block_no_move_and_continue_or_expire_after_it() {
+    const TENANT_COUNT: usize = 40;
+    let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(1, options).await;
+    let traffic = Traffic::start(&cluster, TENANT_COUNT).await;
+    let read_page = async |index: usize, scan: Value| {
+        let (tenant, query) = (format!("tenant{index}"), json!({"queries": [scan]}));
+        cluster.send_request(0, &tenant, TenantOperation::Query, &query).await.unwrap()
+    };
+    let first_scan = json!({"type": "scan", "limit": 1});
+    let first_pages =
+        join_all((0..TENANT_COUNT).map(|index| read_page(index, first_scan.clone()))).await;
+    cluster.start_nodes([1]).await;
+    sleep_seconds(35).await;
+    assert!(cluster.get_metrics(1).open_tenant_count >= TENANT_COUNT as u64 / 3);
+    for (index, first_page) in first_pages.iter().enumerate() {
+        let cursor = &first_page.body["results"][0]["next_cursor"];
+        let page = read_page(index, json!({"type": "scan", "limit": 1, "cursor": cursor})).await;
+        match page.status {
+            200 => assert_eq!(page.body["position"], first_page.body["position"]),
+            _ => {
+                assert_eq!(page.body["error"]["code"], "snapshot_expired", "{page:?}");
+                assert_eq!(page.owner, Some(1));
+            }
+        }
+    }
+    traffic.finish().await.assert_no_errors(1.5);
 }
 
 #[lantern_virtual_time::test]
