@@ -79,9 +79,18 @@ pub struct Assignment {
     /// its disk may still have what those roles need.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub former_roles: Option<Box<Assignment>>,
+    /// Is set if it has cache homes or shards, and the caches have no space for all of it. It is the
+    /// binary logarithm of its queries a second for each byte, by which all of its hosts rank it.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub uncached_rank: Option<i8>,
 }
 
 impl Assignment {
+    /// Returns whether the tenant has cache homes or shards, so that no single node caches all of it.
+    pub fn is_distributed(&self) -> bool {
+        !self.cache_homes.is_empty() || !self.shards.is_empty()
+    }
+
     /// Iterates over the standby, the readers, the cache homes and the holders of shards.
     pub fn iterate_caches(&self) -> impl Iterator<Item = HostId> {
         let hosts = self.standby.iter().chain(&self.readers).chain(&self.cache_homes).copied();
@@ -137,6 +146,7 @@ impl Assignment {
             object_homes: BTreeMap::new(),
             shards: Vec::new(),
             former_roles: None,
+            uncached_rank: None,
         }
     }
 }

@@ -114,6 +114,9 @@ pub struct TenantLoad {
     pub query_cores: f32,
     /// Commits and answered queries a second, which also take time on the I/O threads.
     pub request_rate: f32,
+    /// The queries a second of the last minutes.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub query_rate: f32,
     /// The bytes of its runs that a search ranks with.
     pub index_bytes: u64,
     /// The other bytes of its runs.

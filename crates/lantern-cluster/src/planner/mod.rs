@@ -18,6 +18,7 @@
 //! tenants' standbys, and `moves` the owners.
 //! journal/planner.md and journal/steady-plan.md have the measurements.
 
+mod cache_ranks;
 mod history;
 mod load;
 mod model;
@@ -136,6 +137,7 @@ impl Planner {
         }
 
         roles::assign_roles(&mut tenants, &mut cluster);
+        cache_ranks::rank_uncached_tenants(&mut tenants, &cluster);
         tenants.iter().for_each(|tenant| tenant.charge_successor(&mut cluster.nodes));
         moves::pace_returns(&mut tenants, &cluster.nodes);
         moves::plan_moves(&mut tenants, &mut cluster, &mut self.history);

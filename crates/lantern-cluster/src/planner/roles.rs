@@ -6,7 +6,7 @@
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
+    model::{ClusterModel, MAX_FILL, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
     shards::assign_shards,
     standbys::StandbyPlanner,
     tenant::{CpuDemand, LargeObject, TenantModel},
@@ -50,6 +50,9 @@ const MIN_TWO_READER_CACHE: f64 = 0.75;
 /// Only this many readers of a tenant may take the cache space that a failed node's tenants need.
 const ESSENTIAL_READER_COUNT: usize = 2;
 
+/// A reader that no CPU time requires stays until the roles exceed all caches together.
+const MAX_PRECAUTION_FILL: f64 = 1.0;
+
 /// Revises all roles but the owner's.
 pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
     // The largest tenants get the download budget first, and the smaller ones fill the gaps.
@@ -88,7 +91,7 @@ pub(super) fn count_readers(tenant: &TenantModel) -> usize {
     count.min(max_count).saturating_sub(1)
 }
 
-/// Returns the number of readers that are ready before the tenant's queries come.
+/// Returns the number of readers that are ready before the tenant's queries come, if the caches have space.
 pub(super) fn count_min_readers(tenant: &TenantModel) -> usize {
     match tenant.index_cache + tenant.payload_cache {
         _ if !tenant.is_divided() => 0,
@@ -227,9 +230,20 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     {
         count -= 1;
     }
-    // The standby of a divided tenant is a reader in any case, unless the tenant has shards.
+    // The standby of a divided tenant is a reader, unless the tenant has shards.
     let has_standby_reader = tenant.is_divided() && tenant.standby.is_some() && !tenant.is_sharded;
-    let count = count.max(usize::from(has_standby_reader));
+    count = count.max(usize::from(has_standby_reader));
+    // A reader that no CPU time requires is a precaution, and yields its space to what queries read.
+    let required_count = match tenant.load.is_recently_opened {
+        true => present_count,
+        false => count_readers(tenant),
+    };
+    while count > required_count
+        && cluster.get_mean_fill(get_cache(count))
+            > if count > present_count { MAX_FILL } else { MAX_PRECAUTION_FILL }
+    {
+        count -= 1;
+    }
     let find_price = |node: usize, model: &NodeModel| match node {
         _ if node == tenant.planned_owner => None,
         _ if tenant.standby == Some(node) => Some(REQUIRED_NODE_PRICE),

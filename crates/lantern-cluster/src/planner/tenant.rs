@@ -77,6 +77,8 @@ pub(super) struct TenantModel<'a> {
     /// Whether it should have shards, which takes two nodes.
     pub is_sharded: bool,
     pub shards: Vec<ShardModel<'a>>,
+    /// See [`Assignment::uncached_rank`].
+    pub uncached_rank: Option<i8>,
     /// The average over seconds.
     pub recent_cpu: CpuDemand,
     /// The average over minutes. Its queries include the nominal load of a quiet cluster.
@@ -132,7 +134,7 @@ impl<'a> TenantModel<'a> {
     pub fn charge_nodes(&self, nodes: &mut [NodeModel], factor: f64) {
         let mut charge_node = |node: usize, demand: Resources| {
             nodes[node].used = nodes[node].used + demand * factor;
-            if !self.readers.is_empty() || self.is_sharded {
+            if !self.readers.is_empty() || self.is_divided() || self.is_sharded {
                 nodes[node].fixed = nodes[node].fixed + demand * factor;
             }
         };
@@ -190,7 +192,8 @@ impl<'a> TenantModel<'a> {
                     shard.holders.sort_by_key(|host| *host != first);
                 }
             }
-            self.previous = Assignment { is_moving: false, shards, ..*former };
+            let uncached_rank = self.previous.uncached_rank;
+            self.previous = Assignment { is_moving: false, shards, uncached_rank, ..*former };
             self.reasons.push(ChangeReason::HostReturned);
         } else if history.get_tenant(&self.load.name).host_loss.count_round(round)
             <= FORMER_ROLES_ROUND_COUNT
@@ -254,6 +257,7 @@ impl<'a> TenantModel<'a> {
                 .collect(),
             shards: self.shards.iter().map(|shard| shard.create_assignment(nodes)).collect(),
             former_roles: self.previous.former_roles.clone(),
+            uncached_rank: self.uncached_rank,
         }
     }
 }
@@ -312,6 +316,7 @@ pub(super) fn create_tenant_models<'a>(
             large_objects: Vec::new(),
             is_sharded,
             shards: Vec::new(),
+            uncached_rank: None,
             recent_cpu,
             mean_cpu,
             index_cache: load.index_bytes.saturating_sub(sharded_bytes) as f64

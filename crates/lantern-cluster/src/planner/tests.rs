@@ -71,6 +71,7 @@ impl ModelCluster {
                 is_recently_opened: false,
                 is_movable: true,
                 request_rate: 0.0,
+                query_rate: (traffic * share * 2500.0) as f32,
             };
             (load, HostId((draw_fraction([rank, 0]) * 15.0) as u64))
         };

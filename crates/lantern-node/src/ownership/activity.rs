@@ -47,6 +47,7 @@ pub(crate) struct Activity {
     /// Their rates in the latest sample, which the cluster status shows.
     pub acknowledged_commit_rate: f64,
     pub answered_query_rate: f64,
+    start_time: Duration,
     sample_time: Duration,
     sample_count: u32,
     /// The record count, record bytes and query count at `sample_time`.
@@ -57,6 +58,7 @@ impl Activity {
     pub fn new(statistics: &TenantStatistics, now: Duration) -> Self {
         Self {
             load: BASE_LOAD,
+            start_time: now,
             sample_time: now,
             totals: get_totals(statistics),
             ..Self::default()
@@ -79,6 +81,15 @@ impl Activity {
         let mut activity = self.clone();
         activity.skip_samples(now.saturating_sub(Duration::from_secs(1)));
         activity.load
+    }
+
+    /// Returns the queries a second of the last minutes, or of the time since the tenant was opened.
+    /// Unlike `recent_query_count`, that does not fall when the tenant changes its owner.
+    pub fn get_mean_query_rate(&self) -> f64 {
+        let age = (self.sample_time - self.start_time).as_secs_f64();
+        let age = age.max(f64::from(AVERAGED_SAMPLE_COUNT));
+        let time_constant = QUERY_RETENTION.as_secs_f64();
+        self.recent_query_count / (time_constant * -(-age / time_constant).exp_m1())
     }
 
     /// Returns whether the queries look like one visit that has ended. `recent_query_count` cannot tell

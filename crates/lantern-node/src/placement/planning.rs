@@ -213,6 +213,7 @@ impl Placement {
             write_cores,
             query_cores,
             request_rate,
+            query_rate: open.activity.lock().get_mean_query_rate() as f32,
             index_bytes,
             payload_bytes,
             large_objects,

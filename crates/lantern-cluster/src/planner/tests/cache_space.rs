@@ -101,3 +101,67 @@ fn large_objects_that_hash_to_one_home_are_spread_and_then_stay() {
     let homes = keys.iter().map(|key| assignment.choose_cache_home(key, |_| true).unwrap());
     assert_eq!(BTreeSet::from_iter(homes).len(), 4);
 }
+
+/// Triples the size of every tenant, so that the runs are nearly twice the size of all caches.
+fn grow_beyond_the_caches(cluster: &mut ModelCluster) {
+    for (load, _) in &mut cluster.tenants {
+        load.index_bytes *= 3;
+        load.payload_bytes *= 3;
+    }
+    cluster.run_rounds(30);
+}
+
+fn list_reader_counts(cluster: &ModelCluster) -> Vec<usize> {
+    (0..20).map(|index| cluster.get_assignment(index).readers.len()).collect()
+}
+
+#[test]
+fn small_caches_keep_only_the_readers_that_cpu_time_requires() {
+    let mut cluster = ModelCluster::new(0.1);
+    cluster.tenants[2].0.query_cores = 3.0;
+    cluster.run_until_stable();
+    assert!(list_reader_counts(&cluster)[..3].iter().all(|count| *count > 0));
+    grow_beyond_the_caches(&mut cluster);
+    let mut expected_counts = vec![0; 20];
+    expected_counts[2] = 1;
+    assert_eq!(list_reader_counts(&cluster), expected_counts);
+}
+
+#[test]
+fn readers_return_when_the_caches_have_space_again() {
+    let mut cluster = ModelCluster::new(0.1);
+    grow_beyond_the_caches(&mut cluster);
+    cluster.tenants.truncate(10);
+    cluster.tenants.remove(0);
+    cluster.run_rounds(30);
+    for assignment in (0..9).map(|index| cluster.get_assignment(index)) {
+        assert!(!assignment.readers.is_empty() && assignment.uncached_rank.is_none());
+    }
+}
+
+#[test]
+fn distributed_tenants_are_cached_by_their_queries_for_each_byte_and_noise_changes_none() {
+    let mut cluster = ModelCluster::new(0.1);
+    cluster.run_until_stable();
+    let list_ranks = |cluster: &ModelCluster| {
+        Vec::from_iter((0..20).map(|index| cluster.get_assignment(index).uncached_rank))
+    };
+    assert_eq!(list_ranks(&cluster), [None; 20]);
+    cluster.tenants[1].0.query_rate *= 10.0;
+    cluster.tenants[2].0.query_rate /= 10.0;
+    grow_beyond_the_caches(&mut cluster);
+    let ranks = list_ranks(&cluster);
+    assert!(ranks[1].is_none() && ranks[2].is_some(), "{ranks:?}");
+
+    for factor in [1.3, 1.0 / 1.3, 1.0 / 1.3, 1.3] {
+        cluster.tenants[..20].iter_mut().for_each(|(load, _)| load.query_rate *= factor);
+        cluster.run_rounds(2);
+        assert_eq!(list_ranks(&cluster), ranks);
+    }
+
+    cluster.tenants[1].0.query_rate /= 100.0;
+    cluster.tenants[2].0.query_rate *= 100.0;
+    cluster.run_rounds(1);
+    let ranks = list_ranks(&cluster);
+    assert!(ranks[1].is_some() && ranks[2].is_none(), "{ranks:?}");
+}
