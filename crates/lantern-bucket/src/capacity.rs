@@ -7,6 +7,9 @@
 //!
 //! On an idle link, a pack or a run of a few MB shows most of what one connection carries. On a saturated
 //! link, the long uploads contain the short ones, so the estimate is close to the capacity itself.
+//!
+//! The uploads of a [starved](lantern_runtime::Runtime::is_starved) process wait for its cores. So none of
+//! them shows a slow link, and the estimate stays at least at its value from before the starvation.
 //! `journal/link-capacity.md` has the measurements.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
@@ -57,6 +60,10 @@ pub(crate) struct CapacityEstimate {
     slow_upload_time: Duration,
     /// The bytes a second of the log and the checkpoints, and the time of that value.
     urgent_rate: (f64, Duration),
+    /// Whether the process was starved at the latest upload.
+    is_starved: bool,
+    /// The estimate when the starvation began, or 0 without one.
+    min_bytes_per_second: f64,
 }
 
 fn get_period_number(time: Duration) -> u64 {
@@ -64,6 +71,14 @@ fn get_period_number(time: Duration) -> u64 {
 }
 
 impl CapacityEstimate {
+    /// Must be called before each sample of an upload.
+    pub(crate) fn set_starved(&mut self, is_starved: bool, now: Duration) {
+        if std::mem::replace(&mut self.is_starved, is_starved) != is_starved {
+            self.min_bytes_per_second =
+                if is_starved { self.get_bytes_per_second(now) } else { 0.0 };
+        }
+    }
+
     /// Records that the store has received all `size` bytes of an upload.
     pub(crate) fn record_upload(&mut self, size: u64, start_time: Duration, end_time: Duration) {
         if self.recent_uploads.len() == MAX_RECENT_UPLOAD_COUNT {
@@ -89,7 +104,7 @@ impl CapacityEstimate {
         let healthy_time =
             Duration::from_secs_f64(moved_bytes as f64 / MIN_HEALTHY_BYTES_PER_SECOND);
         let duration = period.end - period.start;
-        if duration > healthy_time + MAX_DELIVERY_DELAY {
+        if duration > healthy_time + MAX_DELIVERY_DELAY && !self.is_starved {
             self.slow_uploads = Some(match self.find_slow_uploads(period.end) {
                 Some((count, time)) => {
                     (count + u32::from(period.start > time), time.max(period.start))
@@ -136,7 +151,8 @@ impl CapacityEstimate {
     pub(crate) fn get_bytes_per_second(&self, now: Duration) -> f64 {
         let is_recent =
             |(period_number, _): &(u64, f64)| period_number + 1 >= get_period_number(now);
-        self.max_rates.into_iter().filter(is_recent).map(|(_, rate)| rate).fold(0.0, f64::max)
+        let rates = self.max_rates.into_iter().filter(is_recent).map(|(_, rate)| rate);
+        rates.fold(self.min_bytes_per_second, f64::max)
     }
 }
 
@@ -171,6 +187,17 @@ mod tests {
             assert_eq!(estimate.is_link_slow(end_time), expected, "{start_seconds}");
         }
         assert!(!estimate.is_link_slow(Duration::from_secs(64)));
+    }
+
+    #[test]
+    fn estimate_from_before_a_starvation_expires_only_after_it() {
+        let mut estimate = record_uploads(&[(10_000_000, 0, 100)]);
+        estimate.set_starved(true, Duration::from_secs(1));
+        estimate.record_upload(20_000_000, Duration::from_secs(2), Duration::from_millis(2100));
+        let rates = [3, 60].map(|time| estimate.get_bytes_per_second(Duration::from_secs(time)));
+        assert_eq!(rates, [200e6, 100e6]);
+        estimate.set_starved(false, Duration::from_secs(61));
+        assert_eq!(estimate.get_bytes_per_second(Duration::from_secs(61)), 0.0);
     }
 
     #[test]

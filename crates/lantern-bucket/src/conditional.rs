@@ -297,7 +297,9 @@ impl Bucket {
             // A store may reject a PUT before it has received the body.
             if error.is_none() {
                 monitor.metrics.stored_bytes += size;
-                monitor.upload_capacity.record_upload(size, now, self.0.runtime.now());
+                let end_time = self.0.runtime.now();
+                monitor.upload_capacity.set_starved(self.0.runtime.is_starved(), end_time);
+                monitor.upload_capacity.record_upload(size, now, end_time);
             }
         } else if error != Some(ErrorKind::Throttled) {
             monitor.record_failed_transfer(RequestKind::Put, Some(size), self.0.runtime.now());

@@ -200,7 +200,9 @@ impl AttemptMonitor {
             ProgressState { start_time, last_move_time, last_interval, moved_bytes, .. },
         ) = (self.grant, self.progress.get_state());
         if demand.kind == RequestKind::Put && size > SMALL_TRANSFER_BYTES {
+            let runtime = &self.bucket.0.runtime;
             let capacity = &mut self.bucket.0.monitor.lock().upload_capacity;
+            capacity.set_starved(runtime.is_starved(), runtime.now());
             let period =
                 self.grant.start_time..self.grant.start_time + (last_move_time - start_time);
             capacity.record_delivery(size, moved_bytes, period);

@@ -85,7 +85,11 @@ impl Bucket {
     pub(crate) fn create_permit(&self, grant: Grant) -> Permit {
         let (bucket, progress) = (self.clone(), TransferProgress::new());
         let monitor = AttemptMonitor { bucket, grant, progress, repetition_count: 0 };
-        Permit { monitor, is_released: false }
+        Permit {
+            monitor,
+            initial_starved_time: self.0.runtime.get_starved_time(),
+            is_released: false,
+        }
     }
 
     /// Applies `update`, and then admits the waiters for `kind` that fit.
@@ -105,6 +109,8 @@ impl Bucket {
 /// The right to send one attempt now. Dropping it returns its share of the budget.
 pub struct Permit {
     pub(crate) monitor: AttemptMonitor,
+    /// [`Runtime::get_starved_time`] when the permit was granted.
+    initial_starved_time: Duration,
     is_released: bool,
 }
 
@@ -166,11 +172,18 @@ impl Permit {
         result
     }
 
+    /// Returns for how long this process has had no core during the attempt. The local delay omits that
+    /// time, because a process without a core wakes no task.
+    fn measure_starved_time(&self) -> Duration {
+        self.monitor.bucket.0.runtime.get_starved_time().saturating_sub(self.initial_starved_time)
+    }
+
     fn record_overdue(&mut self) {
         let Grant { demand, size, start_time, .. } = self.monitor.grant;
         let is_duplicate = self.monitor.repetition_count > 0;
+        let was_starved = !self.measure_starved_time().is_zero();
         self.release_with(|scheduler| {
-            if demand.priority != Priority::Log {
+            if demand.priority != Priority::Log && !was_starved {
                 scheduler.get_budget(demand.kind).window.record_overdue(
                     size,
                     start_time,
@@ -187,13 +200,14 @@ impl Permit {
         if demand.kind == RequestKind::Put && demand.priority <= Priority::Checkpoint {
             self.monitor.bucket.0.monitor.lock().upload_capacity.record_urgent_upload(size, now);
         }
+        let starved_time = self.measure_starved_time();
         let sample = TransferSample {
             size,
             start_time,
             latency: now.saturating_sub(start_time),
-            local_delay: progress.local_delay,
+            local_delay: progress.local_delay.max(starved_time),
             concurrent_bytes,
-            idle_time: progress.get_max_idle_time(),
+            idle_time: progress.get_max_idle_time().saturating_sub(starved_time),
             moved_bytes: progress.moved_bytes,
         };
         self.release_with(|scheduler| {

@@ -50,8 +50,6 @@ const MAX_UNQUEUED_BODY_BYTES: usize = 16 << 10;
 /// A larger body takes milliseconds to parse, in one poll, which must not delay queries either.
 const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-
 /// The node has a [`CpuBacklog`] after requests or checkpoints have waited for a core at every sample
 /// of this time. A burst, such as the requests that were held during a takeover, ends sooner.
 const MIN_BACKLOG_TIME: Duration = Duration::from_secs(3);
@@ -205,10 +203,7 @@ impl Admission {
     pub async fn run_sampling(self: Arc<Self>) {
         let mut backlog_times = BacklogTimes::default();
         loop {
-            let start_time = self.context.runtime.now();
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
-            let duration = self.context.runtime.now().saturating_sub(start_time);
-            let delay = duration.saturating_sub(SAMPLE_INTERVAL);
+            let delay = self.context.runtime.sample_timer_delay().await;
             self.scheduling_delay_micros.store(delay.as_micros() as u64, Relaxed);
             self.sample_cpu_backlog(&mut backlog_times, delay);
         }
@@ -312,7 +307,10 @@ mod tests {
     #[test]
     fn lasting_backlog_of_the_io_threads_is_as_urgent_as_lagging_checkpoints() {
         let times = BacklogTimes { io_start_time: Some(Duration::ZERO), ..Default::default() };
-        assert_eq!(times.classify_backlog(MIN_BACKLOG_TIME - SAMPLE_INTERVAL), CpuBacklog::None);
+        assert_eq!(
+            times.classify_backlog(MIN_BACKLOG_TIME - Duration::from_millis(50)),
+            CpuBacklog::None
+        );
         assert_eq!(times.classify_backlog(MIN_BACKLOG_TIME), CpuBacklog::Checkpoints);
     }
 }

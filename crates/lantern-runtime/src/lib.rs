@@ -14,6 +14,7 @@ mod io_pool;
 mod real;
 mod simulated;
 mod task;
+mod timer_delay;
 mod timestamp;
 
 use std::{future::Future, time::Duration};

@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 
-use crate::{Backend, Runtime};
+use crate::{Backend, Runtime, timer_delay::TimerHistory};
 
 /// The wall clock of a new process: 2027-01-01T00:00:00Z.
 const INITIAL_UNIX_TIME: Duration = Duration::from_secs(1_798_761_600);
@@ -51,6 +51,7 @@ struct ProcessState {
     critical_task_ids: BTreeSet<u64>,
     next_task_id: u64,
     panic_messages: Vec<String>,
+    timer_history: TimerHistory,
 }
 
 impl SimulatedProcess {
@@ -75,6 +76,7 @@ impl SimulatedProcess {
             critical_task_ids: BTreeSet::new(),
             next_task_id: 0,
             panic_messages: Vec::new(),
+            timer_history: TimerHistory::new(),
         })))
     }
 
@@ -206,6 +208,10 @@ impl SimulatedProcess {
     pub(crate) fn mark_next_task_critical(&self) {
         let state = &mut *self.0.lock();
         state.critical_task_ids.insert(state.next_task_id + 1);
+    }
+
+    pub(crate) fn access_timer_history<T>(&self, access: impl FnOnce(&mut TimerHistory) -> T) -> T {
+        access(&mut self.0.lock().timer_history)
     }
 
     pub(crate) fn get_boot_time(&self) -> Duration {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_bucket::{Bucket, Connectivity, FaultProfile, MemoryBucket, Priority};
-use lantern_runtime::Runtime;
+use lantern_runtime::{Runtime, SimulatedProcess};
 use tokio::time::{Instant, sleep};
 
 use crate::open_bucket;
@@ -111,5 +111,59 @@ async fn download_is_pending_while_its_hedge_is_overdue_and_after_its_timeout() 
         assert!(pending.age > Duration::from_millis(wait_ms - 1000), "{pending:?}");
         let is_pending = bucket.get_health().pending_download.is_some();
         assert_eq!(is_pending, is_pending_after_cancellation, "after {wait_ms} ms");
+    }
+}
+
+/// Returns a bucket whose process samples its timer delay, as a node does.
+fn open_sampled_bucket(process: &SimulatedProcess) -> (MemoryBucket, Bucket) {
+    let (store, runtime) = (MemoryBucket::new(limit_link(0.0), 1), process.get_runtime());
+    let bucket = store.open_bucket(&runtime);
+    process.get_runtime().spawn(async move {
+        loop {
+            runtime.sample_timer_delay().await;
+        }
+    });
+    (store, bucket)
+}
+
+/// Starts `upload_count` uploads of `size` bytes in `process`, and pauses it for 3 s while they run.
+async fn pause_during_uploads(
+    process: &SimulatedProcess,
+    bucket: &Bucket,
+    upload_count: usize,
+    size: usize,
+) {
+    let uploads = Vec::from_iter((0..upload_count).map(|index| {
+        let bucket = bucket.clone();
+        let upload = async move { upload_object(&bucket, index, size, Priority::Checkpoint).await };
+        process.get_runtime().spawn(upload)
+    }));
+    sleep(Duration::from_millis(5)).await;
+    process.pause();
+    sleep(Duration::from_secs(3)).await;
+    process.resume();
+    join_all(uploads).await;
+}
+
+#[lantern_virtual_time::test]
+async fn pause_does_not_shrink_the_upload_window() {
+    let process = SimulatedProcess::new(1);
+    let (_store, bucket) = open_sampled_bucket(&process);
+    let initial_window_bytes = bucket.get_upload_window_bytes();
+    pause_during_uploads(&process, &bucket, 30, 60_000).await;
+    let window_bytes = bucket.get_upload_window_bytes();
+    assert!(window_bytes >= initial_window_bytes, "{window_bytes} < {initial_window_bytes}");
+}
+
+#[lantern_virtual_time::test]
+async fn slow_link_is_judged_only_after_the_starvation_has_ended() {
+    let process = SimulatedProcess::new(1);
+    let (store, bucket) = open_sampled_bucket(&process);
+    pause_during_uploads(&process, &bucket, 0, 0).await;
+    store.set_profile(limit_link(12.5e6));
+    for (index, expected) in [false, true].into_iter().enumerate() {
+        upload_object(&bucket, index, 8 << 20, Priority::Checkpoint).await;
+        assert_eq!(bucket.is_link_slow(), expected);
+        sleep(Duration::from_secs(20)).await;
     }
 }
