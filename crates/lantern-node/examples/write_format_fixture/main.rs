@@ -11,10 +11,12 @@ mod zones;
 
 use std::{fs, path::PathBuf, time::Duration};
 
+use indicatif::ProgressBar;
 use lantern_api::{TenantName, TenantOperation};
+use lantern_backup::{Database, back_up_database};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::{Layout, MemoryNetwork, Node, NodeOptions, NodeReply, NodeRequest};
-use lantern_runtime::SimulatedProcess;
+use lantern_runtime::{Runtime, SimulatedProcess};
 use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -186,7 +188,10 @@ async fn main() -> std::io::Result<()> {
         .then(|| ShrunkThresholds::new(Shrinking::All));
     match name.as_str() {
         "library" => write_library(&store).await,
-        "archive" => write_archive(&store).await,
+        "archive" => {
+            write_archive(&store).await;
+            write_objects(&create_backup(&store).await, &format!("{output_directory}-backup"))?;
+        }
         "times" => write_times(&store).await,
         "time-ranges" => time_ranges::write_fixture(&store).await,
         "zones" => zones::write_fixture(&store).await,
@@ -201,6 +206,14 @@ async fn main() -> std::io::Result<()> {
         }
     }
     write_objects(&store, output_directory)
+}
+
+async fn create_backup(store: &MemoryBucket) -> MemoryBucket {
+    let (backup_store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(3));
+    let [database, backup] =
+        &[store, &backup_store].map(|store| Database::new(store.open_bucket(runtime), runtime));
+    back_up_database(database, backup, &Default::default(), &ProgressBar::hidden()).await.unwrap();
+    backup_store
 }
 
 fn write_objects(store: &MemoryBucket, output_directory: &str) -> std::io::Result<()> {

@@ -6,8 +6,8 @@ use anyhow::{Result, bail};
 use indicatif::ProgressBar;
 use lantern_api::{Epoch, TenantName, TenantOperation::*};
 use lantern_backup::{
-    ClusterConnection, Database, PENDING_RESTORES_KEY, RestoreOptions, back_up_database,
-    replace_tenant, restore_database,
+    ClusterConnection, Database, PENDING_RESTORES_KEY, RestoreOptions, replace_tenant,
+    restore_database,
 };
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::{Layout, Node, NodeRequest};
@@ -15,7 +15,7 @@ use lantern_runtime::Runtime;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::{commit_chunk, get_reply, send_request, start_node};
+use crate::{commit_chunk, create_backup, get_reply, send_request, start_node};
 
 /// Fails after its first purge, which leaves a replacement without the old tenant and the new one.
 struct FailingConnection<'a>(&'a Node);
@@ -51,11 +51,10 @@ pub async fn write_fixture(store: &MemoryBucket) -> MemoryBucket {
             commit_chunk(&node, tenant, index, "in the backup").await;
         }
     }
-    let (backup_store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(2));
+    let (backup_store, runtime) = (create_backup(store).await, &Runtime::new_simulated(2));
     let [database, backup] =
         &[store, &backup_store].map(|store| Database::new(store.open_bucket(runtime), runtime));
     let progress = &ProgressBar::hidden();
-    back_up_database(database, backup, &Default::default(), progress).await.unwrap();
     commit_chunk(&node, "replaced", 2, "after the backup").await;
     purge_tenant(&node, "restored".parse().unwrap()).await;
     sleep(Duration::from_secs(60)).await;

@@ -50,14 +50,20 @@ async fn member_list_with_zones_and_plan_with_shards_are_readable() {
 }
 
 #[lantern_virtual_time::test]
-async fn interrupted_restore_and_replacement_of_format_5_are_finished() {
-    let (store, runtime) = (load_fixture("format-5-pending"), &Runtime::new_simulated(1));
+async fn interrupted_restore_and_replacement_of_releases_are_finished() {
+    for fixture in ["format-5-pending", "0.4.1-pending"] {
+        finish_interrupted_commands(fixture).await;
+    }
+}
+
+async fn finish_interrupted_commands(fixture: &str) {
+    let (store, runtime) = (load_fixture(fixture), &Runtime::new_simulated(1));
     let node = &start_node(&store, Duration::ZERO).await;
     for name in ["restored", "replaced"] {
         let reply = send_request(node, name, Describe, json!({})).await;
         assert_eq!(reply["error"]["code"], "tenant_not_found");
     }
-    let [backup, database] = &[&load_fixture("format-5-pending-backup"), &store]
+    let [backup, database] = &[&load_fixture(&format!("{fixture}-backup")), &store]
         .map(|store| Database::new(store.open_bucket(runtime), runtime));
     let [restored, replaced] = &["restored", "replaced"]
         .map(|name| RestoreOptions { tenants: vec![name.parse().unwrap()], ..Default::default() });

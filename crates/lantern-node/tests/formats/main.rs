@@ -6,6 +6,7 @@
 mod backup_generations;
 mod cluster_state;
 mod recorded;
+mod release_0_4_1;
 mod time_ranges;
 
 use std::{
@@ -20,8 +21,14 @@ use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeRequest};
 use lantern_runtime::SimulatedProcess;
 use serde_json::{Value, json};
 
-const ARCHIVES: [&str; 5] =
-    ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive", "format-5-archive"];
+const ARCHIVES: [&str; 6] = [
+    "0.1-archive",
+    "format-2-archive",
+    "format-3-archive",
+    "format-4-archive",
+    "format-5-archive",
+    "0.4.1-archive",
+];
 
 fn load_objects(store: &MemoryBucket, root: &Path, directory: &Path) {
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
@@ -109,7 +116,7 @@ async fn open_fixture(name: &str) -> Node {
 
 #[lantern_virtual_time::test]
 async fn released_buckets_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1", "format-2", "format-3", "format-4", "format-5"] {
+    for fixture in ["0.1", "format-2", "format-3", "format-4", "format-5", "0.4.1"] {
         let node = open_fixture(fixture).await;
         check_library(&node).await;
         let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;

@@ -15,6 +15,9 @@ use crate::{find_chunks, get_fixture_path, load_fixture, open_fixture, send_requ
 /// Where their replies are equal, they share the file of the first.
 const FORMATS: [&str; 4] = ["format-2", "format-3", "format-4", "format-5"];
 
+/// Release 0.4.1 has only the fixtures whose objects differ from those of format 5.
+const WRITERS: [&str; 5] = ["format-2", "format-3", "format-4", "format-5", "0.4.1"];
+
 /// Removes the keys that later releases have added to a reply. The fields of a row stay whole.
 fn remove_new_keys(actual: &mut Value, expected: &Value) {
     match (actual, expected) {
@@ -108,7 +111,7 @@ async fn packs_of_releases_are_readable() {
 
 #[lantern_virtual_time::test]
 async fn history_of_releases_is_readable_and_restorable() {
-    for format in FORMATS {
+    for format in WRITERS {
         let node = &open_fixture(&format!("{format}-history")).await;
         check_replies(node, &format!("{format}-history.jsonl")).await;
         let past_read = json!({"at_position": 4, "queries": [{"type": "scan"}]});
@@ -135,7 +138,7 @@ async fn history_of_releases_is_readable_and_restorable() {
 
 #[lantern_virtual_time::test]
 async fn reminders_of_releases_erase_a_deleted_tenant() {
-    for format in FORMATS {
+    for format in WRITERS {
         let store = load_fixture(&format!("{format}-history"));
         assert_eq!(store.inspect_keys("runs/deleted/").len(), 1);
         let _node = start_node(&store, Duration::from_hours(24)).await;
@@ -146,7 +149,7 @@ async fn reminders_of_releases_erase_a_deleted_tenant() {
 
 #[lantern_virtual_time::test]
 async fn backup_of_releases_is_restorable() {
-    for format in FORMATS {
+    for format in WRITERS {
         let (store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(1));
         let [backup, target] = &[&load_fixture(&format!("{format}-backup")), &store]
             .map(|store| Database::new(store.open_bucket(runtime), runtime));
@@ -178,7 +181,7 @@ async fn backup_of_format_2_is_continued_only_by_its_own_database() {
 
 #[lantern_virtual_time::test]
 async fn pending_and_activated_fields_of_releases_are_readable() {
-    for format in &FORMATS[1..] {
+    for format in &WRITERS[1..] {
         let node = &open_fixture(&format!("{format}-indexing")).await;
         check_replies(node, &format!("{format}-indexing.jsonl")).await;
         let operations = json!([{"op": "delete", "id": "chunk:2"}]);
@@ -210,18 +213,21 @@ async fn preconditions_pin_calls_and_field_sizes_of_releases_are_readable() {
 
 #[lantern_virtual_time::test]
 async fn f16_vectors_row_files_inherited_quantizers_and_mark_deltas_are_readable() {
-    let store = load_fixture("format-5-merges");
-    let manifest = store.inspect_object("tenants/merged/manifest").unwrap();
-    // In MessagePack, 0xc3 is `true`, 0x93 starts a list of three values, and 0x83 a map with three.
-    for field in [&b"f16"[..], b"row_files\x93", b"has_inherited_quantizer\xc3", b"marks_base\x83"]
-    {
-        let is_stored = manifest.windows(field.len()).any(|window| window == field);
-        assert!(is_stored, "the manifest lacks {}", field.escape_ascii());
+    for format in &WRITERS[3..] {
+        let store = load_fixture(&format!("{format}-merges"));
+        let manifest = store.inspect_object("tenants/merged/manifest").unwrap();
+        // In MessagePack, 0xc3 is `true`, 0x93 starts a list of three values, and 0x83 a map with three.
+        for field in
+            [&b"f16"[..], b"row_files\x93", b"has_inherited_quantizer\xc3", b"marks_base\x83"]
+        {
+            let is_stored = manifest.windows(field.len()).any(|window| window == field);
+            assert!(is_stored, "the manifest lacks {}", field.escape_ascii());
+        }
+        let node = &start_node(&store, Duration::ZERO).await;
+        check_replies(node, &format!("{format}-merges.jsonl")).await;
+        let schema = send_request(node, "merged", Describe, json!({})).await["schema"].take();
+        assert_eq!(["half", "later"].map(|field| &schema["vectors"][field]["type"]), ["f16"; 2]);
     }
-    let node = &start_node(&store, Duration::ZERO).await;
-    check_replies(node, "format-5-merges.jsonl").await;
-    let schema = send_request(node, "merged", Describe, json!({})).await["schema"].take();
-    assert_eq!(["half", "later"].map(|field| &schema["vectors"][field]["type"]), ["f16"; 2]);
 }
 
 #[lantern_virtual_time::test]
