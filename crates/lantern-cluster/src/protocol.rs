@@ -16,7 +16,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use lantern_api::{RELEASE_0_4_WRITE_VERSION, abbreviate_text};
+use lantern_api::{RELEASE_0_5_WRITE_VERSION, abbreviate_text};
 use lantern_encoding::{Encoding, MalformedValue};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -37,7 +37,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The versions of this release. `min` is the highest version of the previous release.
-    pub const CURRENT: Self = Self { min: 4, max: RELEASE_0_4_WRITE_VERSION };
+    pub const CURRENT: Self = Self { min: 4, max: RELEASE_0_5_WRITE_VERSION };
 
     pub(crate) fn contains(self, version: u8) -> bool {
         (self.min..=self.max).contains(&version)
