@@ -22,11 +22,14 @@ import pytest
 
 from local_cluster import EXECUTABLE, TIMEOUT_SECONDS
 
-RELEASES = ["c840d98", "f51facf", "4e462dd", "2b5c4e4"]
-OLDER_RELEASES = RELEASES[:-1]
-# Unlike `RELEASES`, it has write version 5. CI builds it.
-PREVIOUS_RELEASE = "fd9235be"
+# CI builds only this one.
+PREVIOUS_RELEASE = "b9ec3a0b"
+# These have write version 5, so their nodes run beside those of this release.
+COMPATIBLE_RELEASES = ["fd9235be", PREVIOUS_RELEASE]
+OBSOLETE_RELEASES = ["c840d98", "f51facf", "4e462dd", "2b5c4e4"]
+RELEASES = OBSOLETE_RELEASES + COMPATIBLE_RELEASES
 ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret", "AWS_REGION": "us-east-1"}
+BACKUP_URL = "s3://lantern/backup"
 TENANTS = [f"tenant-{index}" for index in range(6)]
 SCHEMA = {"vectors": {"point": {"dimensions": 2, "metric": "euclidean"}}, "text": {"body": {"language": "english"}}}
 QUERIES: list[dict[str, Any]] = [
@@ -119,6 +122,16 @@ class Deployment:
         wait_until(lambda: node.process.poll() is not None or node.is_ready())
         return node
 
+    def run_command(self, release: str | None, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [get_executable(release), *arguments, self.bucket_flags[1]]
+        return subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True, check=False)
+
+    def back_up_database(self, release: str | None) -> subprocess.CompletedProcess[str]:
+        return self.run_command(release, "backup", self.bucket_flags[0], f"--to={BACKUP_URL}", "--listing-lag=0")
+
+    def restore_backup(self, release: str | None, *flags: str) -> subprocess.CompletedProcess[str]:
+        return self.run_command(release, "restore", f"--from={BACKUP_URL}", self.bucket_flags[0], *flags)
+
 
 @pytest.fixture
 def deployment(tmp_path: Path) -> Iterator[Deployment]:
@@ -162,7 +175,7 @@ def list_row_ids(node: Server, tenant: str) -> set[str]:
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-@pytest.mark.parametrize("release", [*RELEASES, PREVIOUS_RELEASE])
+@pytest.mark.parametrize("release", RELEASES)
 def test_bucket_of_a_stopped_release_opens_whole(deployment: Deployment, release: str, signal_number: int) -> None:
     old_node = deployment.start_node(release)
     create_tenants(old_node)
@@ -173,15 +186,15 @@ def test_bucket_of_a_stopped_release_opens_whole(deployment: Deployment, release
     # The request id is known, so this commit takes no position.
     commit_rows(node, "second")
     assert query_tenants(node) == expected
-    assert node.call_route("GET", "cluster")["write_version"] == (5 if release == PREVIOUS_RELEASE else 4)
+    assert node.call_route("GET", "cluster")["write_version"] == 5
 
-    for older_release in [] if release == PREVIOUS_RELEASE else OLDER_RELEASES:
-        assert deployment.start_node(older_release).read_exit_message()
+    for obsolete_release in OBSOLETE_RELEASES if release in OBSOLETE_RELEASES else []:
+        assert deployment.start_node(obsolete_release).read_exit_message()
     assert query_tenants(node) == expected
 
 
 @pytest.mark.parametrize("release", RELEASES)
-def test_earlier_release_does_not_start_at_write_version_5(deployment: Deployment, release: str) -> None:
+def test_earlier_release_does_not_start_at_write_version_6(deployment: Deployment, release: str) -> None:
     node = deployment.start_node()
     create_tenants(node)
     expected = query_tenants(node)
@@ -190,11 +203,11 @@ def test_earlier_release_does_not_start_at_write_version_5(deployment: Deploymen
     assert query_tenants(deployment.start_node()) == expected
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_node_evicts_no_running_cluster_below_write_version_4(deployment: Deployment, release: str) -> None:
-    if release == "2b5c4e4":
-        # Its write version then stays 3 for ten minutes.
-        deployment.start_node("4e462dd").stop_process()
+@pytest.mark.parametrize("release", [*OBSOLETE_RELEASES, "fd9235be"])
+def test_node_evicts_no_running_cluster_below_write_version_5(deployment: Deployment, release: str) -> None:
+    if release == "fd9235be":
+        # Its write version then stays 4 for ten minutes.
+        deployment.start_node("2b5c4e4").stop_process()
     old_nodes = [deployment.start_node(release) for _ in range(2)]
     create_tenants(old_nodes[0])
 
@@ -209,7 +222,7 @@ def test_node_evicts_no_running_cluster_below_write_version_4(deployment: Deploy
     assert deployment.start_node(release).is_ready()
 
 
-@pytest.mark.parametrize("release", [*RELEASES, PREVIOUS_RELEASE])
+@pytest.mark.parametrize("release", RELEASES)
 def test_paused_node_that_resumes_after_the_upgrade_harms_nothing(deployment: Deployment, release: str) -> None:
     old_node = deployment.start_node(release)
     create_tenants(old_node)
@@ -235,7 +248,7 @@ def test_paused_node_that_resumes_after_the_upgrade_harms_nothing(deployment: De
         assert list_row_ids(node, tenant) == expected[tenant] | {"last"}
 
 
-@pytest.mark.parametrize("old_release", ["2b5c4e4", PREVIOUS_RELEASE])
+@pytest.mark.parametrize("old_release", COMPATIBLE_RELEASES)
 def test_rolling_upgrade_and_rollback_keep_every_commit(deployment: Deployment, old_release: str) -> None:
     nodes = [deployment.start_node(old_release) for _ in range(2)]
     create_tenants(nodes[0])
@@ -249,73 +262,40 @@ def test_rolling_upgrade_and_rollback_keep_every_commit(deployment: Deployment, 
             assert all(list_row_ids(node, tenant) == expected for tenant in TENANTS)
 
 
-F16_SCHEMA = {"vectors": {"point": {"dimensions": 2, "type": "f16"}}}
+def list_query_rows(node: Server) -> list[Any]:
+    """Returns the result of `query_tenants` without the positions, which a restore changes."""
+    return [rows for _, rows in query_tenants(node)]
 
 
-def test_new_queries_are_answered_or_refused_beside_the_previous_release(deployment: Deployment) -> None:
-    old_node = deployment.start_node("2b5c4e4")
+def test_backup_of_the_previous_release_is_continued_and_restored(deployment: Deployment) -> None:
+    old_node = deployment.start_node(PREVIOUS_RELEASE)
     create_tenants(old_node)
-    node = deployment.start_node()
-    search = QUERIES[1]
-    status, body = node.send_request("POST", "/v1/query", {"tenants": [{"name": TENANTS[0]}], "queries": [search]})
-    assert (status, b"needs write version 5, but the cluster has 4" in body) == (400, True)
-    boost = {"field": "year", "origin": 0, "half_life": 1}
-    for tenant in TENANTS:
-        for key, query in [
-            ("min_score", search | {"text": search["text"] | {"min_score": 100}}),
-            ("boost", search | {"boost": [boost, boost], "filter": {"$id": "absent"}}),
-            ("diversify", search | {"diversify": {"field": "point"}, "filter": {"$id": "absent"}}),
-            ("target", QUERIES[3] | {"target": "absent"}),
-            ("pagerank", {"type": "pagerank", "start": "absent"}),
-        ]:
-            status, body = node.send_request("POST", f"/v1/tenants/{tenant}/query", {"queries": [query]})
-            # Either release may own the tenant. The previous one must not ignore the key.
-            if status == 200:
-                assert json.loads(body)["results"][0]["rows"] == []
-            else:
-                assert (status, key in json.loads(body)["error"]["message"]) == (400, True), body
-
-
-def test_f16_field_is_refused_at_write_version_4(deployment: Deployment) -> None:
-    old_node = deployment.start_node("2b5c4e4")
-    old_node.call_route("PUT", "tenants/existing", {})
+    deployment.back_up_database(PREVIOUS_RELEASE).check_returncode()
     old_node.stop_process()
     node = deployment.start_node()
-    assert node.call_route("GET", "tenants/existing")["schema"]["vectors"] == {}
-    for tenant in ("existing", "new"):
-        status, body = node.send_request("PUT", f"/v1/tenants/{tenant}", F16_SCHEMA)
-        error = json.loads(body)["error"]
-        assert (status, error["outcome"]) == (400, "refused")
-        assert "needs write version 5, but the cluster has 4" in error["message"]
-    assert node.call_route("GET", "tenants/existing")["schema"]["vectors"] == {}
-    assert node.send_request("GET", "/v1/tenants/new")[0] == 404
+    commit_rows(node, "third", TENANTS[:3])
+    deployment.back_up_database(None).check_returncode()
+    # The write version is still 5, so a rollback must be able to use this backup.
+    for release in (None, PREVIOUS_RELEASE):
+        deployment.bucket_flags[0] = f"--bucket=s3://lantern/restored-by-{release}"
+        deployment.restore_backup(release).check_returncode()
+        assert list_query_rows(deployment.start_node(release)) == list_query_rows(node)
 
 
-def test_backup_with_an_f16_field_is_restored_only_at_write_version_5(deployment: Deployment) -> None:
-    source_flag, endpoint_flag = deployment.bucket_flags
-
-    def run_command(*arguments: str) -> subprocess.CompletedProcess[str]:
-        command = [EXECUTABLE, *arguments, endpoint_flag]
-        return subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True, check=False)
-
+def test_backup_of_write_version_6_is_restored_only_at_that_version(deployment: Deployment) -> None:
     node = deployment.start_node()
-    node.call_route("PUT", "tenants/points", {})
-    node.call_route("PUT", "tenants/points", F16_SCHEMA)
-    row = {"op": "upsert", "id": "a", "fields": {"point": [0.1, 2049]}}
-    node.call_route("POST", "tenants/points/commit", {"request_id": "a", "operations": [row]})
-    run_command("backup", source_flag, "--to=s3://lantern/backup", "--listing-lag=0").check_returncode()
+    create_tenants(node)
+    assert "needs a newer Lantern" in deployment.back_up_database(PREVIOUS_RELEASE).stderr
+    deployment.back_up_database(None).check_returncode()
 
     deployment.bucket_flags[0] = "--bucket=s3://lantern/old"
-    deployment.start_node("2b5c4e4")
-    result = run_command("restore", "--from=s3://lantern/backup", deployment.bucket_flags[0], "--tenant=points")
-    assert "needs write version 5" in result.stderr
+    deployment.start_node(PREVIOUS_RELEASE)
+    assert "needs write version 6" in deployment.restore_backup(None, f"--tenant={TENANTS[0]}").stderr
+    assert "needs a newer Lantern" in deployment.restore_backup(PREVIOUS_RELEASE, f"--tenant={TENANTS[0]}").stderr
 
     deployment.bucket_flags[0] = "--bucket=s3://lantern/new"
-    run_command("restore", "--from=s3://lantern/backup", deployment.bucket_flags[0]).check_returncode()
-    node = deployment.start_node()
-    assert node.call_route("GET", "tenants/points")["schema"]["vectors"]["point"]["type"] == "f16"
-    reply = node.call_route("POST", "tenants/points/query", {"queries": QUERIES[:1]})
-    assert reply["results"][0]["rows"][0]["fields"] == {"point": [0.0999755859375, 2048]}
+    deployment.restore_backup(None).check_returncode()
+    assert list_query_rows(deployment.start_node()) == list_query_rows(node)
 
 
 def test_retry_of_a_commit_that_is_no_longer_valid_gets_its_outcome(deployment: Deployment) -> None:

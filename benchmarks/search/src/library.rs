@@ -165,7 +165,7 @@ pub fn run_benchmark(
         tokio.block_on(loader.merge_parts(parts.len() - 1))?;
     }
     let state =
-        tokio.block_on(loader.snapshot.encode_state("runs/benchmark/marks", lantern_snapshot::Encoding::Tagged, Priority::Query))?;
+        tokio.block_on(loader.snapshot.encode_state("runs/benchmark/marks", lantern_api::RELEASE_0_5_WRITE_VERSION, Priority::Query))?;
     bucket.set_profile(FaultProfile::from_name("standard").expect("the profile exists"));
     for (kind, filter_index) in
         [(Kind::Vector, 0), (Kind::Text, 0), (Kind::Hybrid, 0), (Kind::Hybrid, 2)]

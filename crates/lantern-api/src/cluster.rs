@@ -176,7 +176,7 @@ pub struct NodeStatus {
     /// Changes with every restart.
     pub id: String,
     pub state: NodeState,
-    /// Its `--zone`. Absent without that flag, and before write version 5.
+    /// Its `--zone`. Absent without that flag.
     pub zone: Option<String>,
     /// The oldest and the newest protocol version that the node supports.
     pub min_protocol_version: u8,
@@ -201,7 +201,7 @@ pub struct NodeDetails {
     /// The cores that its tenants use, averaged over up to a minute.
     #[serde(default, with = "crate::tagged_only")]
     pub used_cores: f64,
-    /// The sum of `used_cores` and its idle cores. Other nodes report 0 before write version 5.
+    /// The sum of `used_cores` and its idle cores.
     #[serde(default, with = "crate::tagged_only")]
     pub available_cores: f64,
     /// Commits that this node has acknowledged as the owner.

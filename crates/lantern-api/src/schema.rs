@@ -7,8 +7,8 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, Fields, Language, RELEASE_0_4_WRITE_VERSION, Validate, append_vector_bytes, check_id,
-    check_limit, convert_f16_to_f32, convert_f32_to_f16,
+    ApiError, Fields, Language, Validate, append_vector_bytes, check_id, check_limit,
+    convert_f16_to_f32, convert_f32_to_f16,
     limits::{MAX_DECLARED_FIELD_COUNT, MAX_DIMENSION_COUNT},
 };
 
@@ -181,22 +181,6 @@ impl VectorField {
 
 fn iterate_numbers(vector: &[u8]) -> impl Iterator<Item = f32> {
     vector.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
-}
-
-impl Schema {
-    /// Rejects the declarations that nodes of a cluster at `write_version` may be unable to read.
-    pub fn check_write_version(&self, write_version: u8) -> Result<(), ApiError> {
-        match self.vectors.iter().find(|(_, field)| !field.vector_type.is_f32()) {
-            Some((name, _)) if write_version < RELEASE_0_4_WRITE_VERSION => {
-                Err(ApiError::invalid_request(format!(
-                    "vectors.{name}.type is f16, which needs write version \
-                     {RELEASE_0_4_WRITE_VERSION}, but the cluster has {write_version}; the write \
-                     version rises ten minutes after the last node is upgraded"
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
 }
 
 /// Calls `visit` for each string of the text field `path` in `fields`, in order. Rejects any other

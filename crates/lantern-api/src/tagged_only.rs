@@ -1,4 +1,4 @@
-//! A serde adapter for a field that the positional encoding of write version 4 does not have.
+//! A serde adapter for a field that the stored positional encoding of its type does not have.
 //!
 //! A field with `#[serde(default, with = "lantern_api::tagged_only")]` appears under its name in
 //! the tagged encoding and in JSON. In the positional encoding it takes no bytes, and decodes as

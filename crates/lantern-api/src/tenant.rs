@@ -67,7 +67,7 @@ pub enum TenantOperation {
     GetHistory,
     /// `GET /history/{position}`: returns [`TenantDescription`].
     DescribeAt { position: Position },
-    /// Has no route. The target of a copy sends it to the source, from write version 5 on: takes
+    /// Has no route. The target of a copy sends it to the source: takes
     /// [`crate::CopyRequest`]; returns [`PositionResponse`].
     RecordCopy,
     /// Has no route, like the next two. The coordinator of `POST /v1/query` sends them from write

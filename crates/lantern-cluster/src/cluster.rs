@@ -48,7 +48,7 @@ pub struct ClusterOptions {
     pub congested_probe_timeout: Duration,
     /// Only tests claim other versions than [`VersionRange::CURRENT`].
     pub versions: VersionRange,
-    /// The failure domain of this node. The cluster uses it from write version 5.
+    /// The failure domain of this node.
     pub zone: Option<Arc<str>>,
 }
 

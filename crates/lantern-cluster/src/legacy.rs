@@ -1,4 +1,4 @@
-//! The positional formats of the member list and the plan, which write versions 1 to 4 use.
+//! Decodes the positional formats of the member list and the plan, which write versions 1 to 4 stored.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crate::{
     member_list::{Member, MemberList},
 };
 
-/// The magic and the format version of a plan that release 0.3 reads.
+/// The magic and the format version of a plan of release 0.3.
 const PLAN_V1_PREFIX: &[u8] = b"LNPL\x01";
 
 /// Decodes the fields of format version 1, which stands for write version 1 and records no versions.
@@ -42,14 +42,6 @@ fn compute_plan_v1_checksum(assignments: &BTreeMap<TenantName, Assignment>) -> u
     }
 }
 
-pub(crate) fn encode_plan_v1(
-    assignments: &BTreeMap<TenantName, Assignment>,
-    nonce: u64,
-) -> Vec<u8> {
-    let fields = (nonce, compute_plan_v1_checksum(assignments), assignments);
-    Encoding::Positional.encode_value(PLAN_V1_PREFIX, &fields, &[])
-}
-
 pub(crate) fn decode_plan_v1(bytes: &[u8]) -> Option<BTreeMap<TenantName, Assignment>> {
     let (_nonce, checksum, assignments): (u64, u64, _) =
         Encoding::Positional.decode_value(bytes.strip_prefix(PLAN_V1_PREFIX)?).ok()?;
@@ -58,7 +50,7 @@ pub(crate) fn decode_plan_v1(bytes: &[u8]) -> Option<BTreeMap<TenantName, Assign
 
 #[cfg(test)]
 mod tests {
-    use lantern_encoding::samples::{check_samples, check_samples_with};
+    use lantern_encoding::samples::{check_samples, check_stored_samples};
 
     use super::*;
     use crate::{PlanUpdate, probe::ClusterMessage};
@@ -66,13 +58,13 @@ mod tests {
     #[test]
     fn released_encodings_are_unchanged() {
         let samples = include_str!("encoding_samples.json");
-        check_samples::<MemberList>(samples, "MemberList");
         check_samples::<ClusterMessage>(samples, "ClusterMessage");
         check_samples::<PlanUpdate>(samples, "PlanUpdate");
-        check_samples_with(samples, "Plan", |assignments| {
-            let bytes = encode_plan_v1(assignments, 9);
-            assert_eq!(decode_plan_v1(&bytes).as_ref(), Some(assignments));
-            bytes
+        check_stored_samples(samples, "Plan", |bytes| decode_plan_v1(bytes).unwrap());
+        check_stored_samples(samples, "MemberList", |bytes| {
+            let list: MemberList = Encoding::Positional.decode_value(bytes).unwrap();
+            assert_eq!(Encoding::Positional.encode_value(&[], &list, &[]), bytes);
+            list
         });
     }
 }

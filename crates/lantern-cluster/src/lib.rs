@@ -61,6 +61,6 @@ pub use planner::{
     select_sharded_runs,
 };
 pub use probe::PeerReport;
-pub use protocol::{Channel, Envelope, PeerMessage, VersionRange};
+pub use protocol::{Channel, Envelope, VersionRange};
 pub use transport::{PeerTransport, TransportError, select_connection};
 pub use view::{ClusterView, Health, MemberView};

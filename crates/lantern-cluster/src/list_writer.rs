@@ -14,7 +14,6 @@
 
 use std::time::Duration;
 
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_bucket::{CasOutcome, Etag, Priority};
 use tokio::time::{sleep, timeout};
 
@@ -39,13 +38,12 @@ const LIST_WRITER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const PENDING_WRITE_READ_INTERVAL: Duration = Duration::from_millis(400);
 
 impl Cluster {
-    /// Returns the list writer, which may be this node. Release 0.3.0 cannot be one.
+    /// Returns the list writer, which may be this node.
     pub(crate) fn find_list_writer(&self) -> Option<Peer> {
         let (view, silent_ids) = (self.get_view(), self.list_silent_members());
         let member = view.members.iter().find(|member| {
             member.health == Health::Healthy
                 && !silent_ids.contains(&member.peer.id)
-                && member.versions.max >= RELEASE_0_4_WRITE_VERSION
                 && (member.last_reply_time.is_some() || member.peer == self.0.local)
         });
         member.map(|member| member.peer.clone())

@@ -173,11 +173,9 @@ impl MemberList {
         }
     }
 
-    /// Records the `zone` of the member `id`, unless the write version cannot store it.
+    /// Records the `zone` of the member `id`.
     pub fn set_zone(&mut self, id: NodeId, zone: &Option<Arc<str>>) {
-        if self.write_version >= RELEASE_0_4_WRITE_VERSION
-            && let Some(member) = self.find_member_mut(id)
-        {
+        if let Some(member) = self.find_member_mut(id) {
             member.zone.clone_from(zone);
         }
     }
@@ -200,12 +198,12 @@ impl MemberList {
         version.filter(|version| *version > self.write_version)
     }
 
-    /// Returns the magic, the format version, the fields and a CRC-32C of all three.
+    /// Returns the magic, the format version, the fields and a CRC-32C of all three. A list of an
+    /// obsolete write version stays positional, so that its members can read a challenge.
     pub fn encode(&self) -> Bytes {
-        let encoding = Encoding::from_write_version(self.write_version);
-        let format_version = match encoding {
-            Encoding::Positional => POSITIONAL_FORMAT_VERSION,
-            Encoding::Tagged => TAGGED_FORMAT_VERSION,
+        let (encoding, format_version) = match self.write_version < RELEASE_0_4_WRITE_VERSION {
+            true => (Encoding::Positional, POSITIONAL_FORMAT_VERSION),
+            false => (Encoding::Tagged, TAGGED_FORMAT_VERSION),
         };
         let header = [MAGIC.as_slice(), &[format_version]].concat();
         let mut bytes = encoding.encode_value(&header, self, &[]);
@@ -288,7 +286,7 @@ mod tests {
         fn encoding_round_trips_and_detects_any_changed_byte(
             peers in prop::collection::vec((any::<u64>(), ".{0,20}"), 0..5),
             version: u64,
-            write_version in 2..=5u8,
+            write_version in 2..=6u8,
             index: prop::sample::Index,
             mask in 1..=u8::MAX,
         ) {

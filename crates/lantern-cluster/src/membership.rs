@@ -325,9 +325,6 @@ impl Cluster {
             }
         }
 
-        // A member that joined at write version 4 adds its zone once the version has risen.
-        list.set_zone(local.id, &self.0.options.zone);
-
         // An evicted node returns only with a majority, or it would be evicted again at once.
         let Some(peers) = rejoin_peers else { return };
         let peer_count = peers.iter().filter(|id| list.find_member(**id).is_some()).count();

@@ -15,10 +15,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash64};
 
-use crate::{
-    Peer,
-    legacy::{decode_plan_v1, encode_plan_v1},
-};
+use crate::{Peer, legacy::decode_plan_v1};
 
 /// The key of the stored plan. It is a hint: a missing, outdated or damaged one costs only downloads.
 pub const PLAN_KEY: &str = "cluster/plan";
@@ -237,14 +234,11 @@ impl Plan {
         }
     }
 
-    /// Returns the stored form for `write_version`, which `nonce` makes unique.
-    pub fn encode(&self, nonce: u64, write_version: u8) -> Vec<u8> {
+    /// Returns the stored form, which `nonce` makes unique.
+    pub fn encode(&self, nonce: u64) -> Vec<u8> {
         let assignments = (self.iterate_assignments())
             .map(|(tenant, assignment)| (tenant.clone(), assignment.clone()))
             .collect();
-        if Encoding::from_write_version(write_version) == Encoding::Positional {
-            return encode_plan_v1(&assignments, nonce);
-        }
         let stored = StoredPlan { nonce, assignments };
         let mut bytes = Encoding::Tagged.encode_value(PLAN_PREFIX, &stored, &[]);
         bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());

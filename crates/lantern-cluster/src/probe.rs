@@ -11,8 +11,8 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Cluster, Envelope, NodeId, Peer, PeerMessage, TransferTest, TransportError,
-    cluster::State, list_change::ListChange, member_list::MemberList, partition::Outage,
+    Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError, cluster::State,
+    list_change::ListChange, member_list::MemberList, partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -88,8 +88,6 @@ pub(crate) enum ClusterMessage {
     /// know this message.
     GetReportedSlot(String),
 }
-
-impl PeerMessage for ClusterMessage {}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ProbeMessage {

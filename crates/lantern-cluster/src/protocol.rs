@@ -7,16 +7,16 @@
 //!
 //! A node sends in the cluster's **write version**, which the member list records, and replies in
 //! the version of the request. The header has the tagged encoding, so fields and messages can be
-//! added without a new version, by the rules in [`lantern_encoding`]. In version 4, the header has
-//! the positional encoding and no length. The body is never parsed or copied by the decoder.
+//! added without a new version, by the rules in [`lantern_encoding`]. The body is never parsed or
+//! copied by the decoder.
 //!
 //! The first byte and the `unsupported` reply never change. Its `reason` is the decoder's error for
-//! a tagged header of a supported version, and is empty otherwise.
+//! the header of a supported version, and is empty otherwise.
 
 use std::fmt;
 
 use bytes::Bytes;
-use lantern_api::{RELEASE_0_5_WRITE_VERSION, abbreviate_text};
+use lantern_api::{RELEASE_0_4_WRITE_VERSION, RELEASE_0_5_WRITE_VERSION, abbreviate_text};
 use lantern_encoding::{Encoding, MalformedValue};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -24,7 +24,7 @@ use crate::{Cluster, TransportError};
 
 pub(crate) const UNSUPPORTED_TAG: u8 = u8::MAX;
 
-/// The size of the version and the channel, and the offset of a tagged header after its length.
+/// The size of the version and the channel, and the offset of the header after its length.
 const ENVELOPE_BYTES: usize = 2;
 const HEADER_OFFSET: usize = ENVELOPE_BYTES + size_of::<u32>();
 
@@ -37,7 +37,8 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The versions of this release. `min` is the highest version of the previous release.
-    pub const CURRENT: Self = Self { min: 4, max: RELEASE_0_5_WRITE_VERSION };
+    pub const CURRENT: Self =
+        Self { min: RELEASE_0_4_WRITE_VERSION, max: RELEASE_0_5_WRITE_VERSION };
 
     pub(crate) fn contains(self, version: u8) -> bool {
         (self.min..=self.max).contains(&version)
@@ -69,17 +70,8 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn get_encoding(self) -> Encoding {
-        Encoding::from_write_version(self.version)
-    }
-
     pub fn encode_message(self, header: &impl Serialize, body: &[u8]) -> Bytes {
         let prefix: [u8; HEADER_OFFSET] = [self.version, self.channel as u8, 0, 0, 0, 0];
-        if self.get_encoding() == Encoding::Positional {
-            return Encoding::Positional
-                .encode_value(&prefix[..ENVELOPE_BYTES], header, body)
-                .into();
-        }
         let mut bytes = Encoding::Tagged.encode_value(&prefix, header, body);
         let header_length = (bytes.len() - HEADER_OFFSET - body.len()) as u32;
         bytes[ENVELOPE_BYTES..HEADER_OFFSET].copy_from_slice(&header_length.to_le_bytes());
@@ -93,32 +85,10 @@ impl Envelope {
     ) -> Result<(T, Bytes), MalformedValue> {
         let content = (message.strip_prefix(&[self.version, self.channel as u8]))
             .ok_or_else(|| MalformedValue(format!("the message does not start with {self:?}")))?;
-        let (header, body) = match self.get_encoding() {
-            Encoding::Positional => postcard::take_from_bytes(content)?,
-            Encoding::Tagged => {
-                let (header, body) = (content.split_first_chunk())
-                    .and_then(|(length, rest)| {
-                        rest.split_at_checked(u32::from_le_bytes(*length) as usize)
-                    })
-                    .ok_or_else(|| MalformedValue("the header is truncated".into()))?;
-                (Encoding::Tagged.decode_value(header)?, body)
-            }
-        };
-        Ok((header, message.slice_ref(body)))
-    }
-}
-
-/// The header of a request. A type overrides the methods if an older version has another layout.
-pub trait PeerMessage: Serialize + DeserializeOwned {
-    fn encode_request(&self, envelope: Envelope, body: &[u8]) -> Bytes {
-        envelope.encode_message(self, body)
-    }
-
-    fn decode_request(
-        envelope: Envelope,
-        message: &Bytes,
-    ) -> Result<(Self, Bytes), MalformedValue> {
-        envelope.decode_message(message)
+        let (header, body) = (content.split_first_chunk())
+            .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
+            .ok_or_else(|| MalformedValue("the header is truncated".into()))?;
+        Ok((Encoding::Tagged.decode_value(header)?, message.slice_ref(body)))
     }
 }
 
@@ -133,11 +103,11 @@ impl Cluster {
         &self,
         address: &str,
         channel: Channel,
-        header: &impl PeerMessage,
+        header: &impl Serialize,
         body: &[u8],
     ) -> Result<(T, Bytes), TransportError> {
         let envelope = Envelope { version: self.get_write_version(), channel };
-        let reply = self.0.transport.send(address, header.encode_request(envelope, body)).await?;
+        let reply = self.0.transport.send(address, envelope.encode_message(header, body)).await?;
         match *reply {
             [UNSUPPORTED_TAG, min, max] => Err(TransportError::Unsupported {
                 address: address.into(),
@@ -155,7 +125,7 @@ impl Cluster {
     }
 
     /// Decodes a message for the node. One of [`Channel::Cluster`] is answered here: `Err` is its reply.
-    pub async fn receive_message<T: PeerMessage>(
+    pub async fn receive_message<T: DeserializeOwned>(
         &self,
         message: &Bytes,
     ) -> Result<(Envelope, T, Bytes), Bytes> {
@@ -164,15 +134,14 @@ impl Cluster {
         let envelope = (postcard::from_bytes::<Envelope>(message).ok())
             .filter(|envelope| versions.contains(envelope.version))
             .ok_or_else(|| Bytes::copy_from_slice(&refusal))?;
-        let encode_refusal = |MalformedValue(reason)| match envelope.get_encoding() {
-            Encoding::Positional => Bytes::copy_from_slice(&refusal),
-            Encoding::Tagged => [&refusal, abbreviate_text(&reason).as_bytes()].concat().into(),
+        let encode_refusal = |MalformedValue(reason)| {
+            Bytes::from([&refusal, abbreviate_text(&reason).as_bytes()].concat())
         };
         if envelope.channel == Channel::Cluster {
             let (header, body) = envelope.decode_message(message).map_err(encode_refusal)?;
             return Err(Box::pin(self.handle_message(envelope, header, &body)).await);
         }
-        let (header, body) = T::decode_request(envelope, message).map_err(encode_refusal)?;
+        let (header, body) = envelope.decode_message(message).map_err(encode_refusal)?;
         Ok((envelope, header, body))
     }
 }

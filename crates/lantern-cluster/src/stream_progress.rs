@@ -10,7 +10,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use tokio::time::timeout;
 
 use crate::{Channel, Cluster, MemberView, member_list::MemberList, probe::ClusterMessage};
@@ -90,9 +89,6 @@ impl Cluster {
     /// Returns the highest [`Self::get_reported_slot`] of the other healthy members. It waits for each
     /// for one probe timeout at most.
     pub async fn request_reported_slot(&self, stream: String) -> u64 {
-        if self.get_write_version() < RELEASE_0_4_WRITE_VERSION {
-            return 0;
-        }
         let (view, message) = (self.get_view(), ClusterMessage::GetReportedSlot(stream));
         let request_slot = async |MemberView { peer, .. }: &MemberView| {
             let reply = self.send_message::<u64>(&peer.address, Channel::Cluster, &message, &[]);

@@ -1,18 +1,22 @@
 //! The encodings of metadata and of peer messages.
 //!
-//! Manifests, checkpoint states, the member list, the plan and peer messages are ordinary serde
-//! types with two encodings. The cluster's write version selects one.
+//! Manifests, checkpoint states, schemas, the member list, the plan and peer messages are ordinary
+//! serde types.
 //!
-//! - The **tagged** encoding, from write version 5, is MessagePack with the names of all fields and
-//!   variants. A decoder skips the fields that it does not know.
-//! - The **positional** encoding, up to write version 4, is postcard. It stores only the values, in
-//!   the order of their declaration, so its bytes must never change.
+//! - The **tagged** encoding is MessagePack with the names of all fields and variants. A decoder
+//!   skips the fields that it does not know.
+//! - The **positional** encoding is postcard, which stores only the values, in the order of their
+//!   declaration. Write versions 1 to 4 stored all metadata in it. The values of a history and the
+//!   manifests of a backup still have it.
 //!
 //! # Adding a field
 //!
-//! Declare it anywhere in its struct, with `#[serde(default, with = "lantern_api::tagged_only")]`.
-//! It has its default value in older data, and at write version 4. Log records, history objects
-//! and the manifests of a backup are always positional, so a type that they embed loses it there.
+//! Declare it anywhere in its struct, with `#[serde(default)]`. That is all for a peer message and
+//! for a schema, whose rules are in `lantern-run/src/schema/encoding.rs`.
+//!
+//! A type that has ever been stored in the positional encoding needs
+//! `#[serde(default, with = "lantern_api::tagged_only")]`, so that those bytes keep their meaning.
+//! Such a field has its default value wherever that encoding is used.
 //!
 //! A node that rewrites an object **drops the fields that it does not know**. It cannot keep such a
 //! field consistent with its own changes, and an absent value is safer than an outdated one. So a
@@ -20,7 +24,7 @@
 //! value that can be computed again. A field that must not be lost or ignored, and a new variant in
 //! a stored object, need a higher format version of that object, which earlier releases refuse.
 //!
-//! A new message or variant goes at the end of its enum. A peer that does not know it replies
+//! A peer that does not know a new message or variant replies
 //! `unsupported` without any effect. So a condition that the receiver must not ignore needs a new
 //! message or a new write version.
 //!
@@ -32,7 +36,6 @@ pub mod samples;
 
 use std::io;
 
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A value up to this size is serialized in one pass.
@@ -42,7 +45,7 @@ const INITIAL_CAPACITY_BYTES: usize = 1024;
 const MAX_NESTING_DEPTH: usize = 64;
 
 /// How the fields of a value are identified in its bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
     Positional,
     Tagged,
@@ -60,18 +63,6 @@ impl From<postcard::Error> for MalformedValue {
 }
 
 impl Encoding {
-    pub fn from_write_version(write_version: u8) -> Self {
-        if write_version >= RELEASE_0_4_WRITE_VERSION { Self::Tagged } else { Self::Positional }
-    }
-
-    /// Returns the lowest supported write version with this encoding.
-    pub fn get_write_version(self) -> u8 {
-        match self {
-            Self::Positional => RELEASE_0_4_WRITE_VERSION - 1,
-            Self::Tagged => RELEASE_0_4_WRITE_VERSION,
-        }
-    }
-
     /// Returns `prefix`, the encoding of `value` and `suffix` in one buffer. The buffer never grows,
     /// so large byte strings in `value` are copied only once.
     pub fn encode_value(self, prefix: &[u8], value: &impl Serialize, suffix: &[u8]) -> Vec<u8> {

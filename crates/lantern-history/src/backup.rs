@@ -8,7 +8,9 @@ use lantern_bucket::Priority;
 use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
 use lantern_run::RunReference;
-use lantern_snapshot::{Change, Effect, Snapshot, get_state_encoding, rename_state_objects};
+use lantern_snapshot::{
+    Change, Effect, Snapshot, get_state_write_version, list_state_objects, rename_state_objects,
+};
 use lantern_tenant::{CheckpointState, StateBuilder, TenantContext};
 
 use crate::Result;
@@ -35,7 +37,7 @@ async fn rewrite_unindexed_runs(
 /// Returns `context` with the write version that `state` needs, so that a cluster which can
 /// read `state` can also read whatever a backup or a restore derives from it.
 fn adopt_write_version(context: &TenantContext, state: &CheckpointState) -> TenantContext {
-    let write_version = get_state_encoding(&state.snapshot).get_write_version();
+    let write_version = get_state_write_version(&state.snapshot);
     context.clone().with_write_version(move || write_version)
 }
 
@@ -71,7 +73,9 @@ pub fn rename_checkpoint_objects(
 /// Returns the lowest write version whose nodes can read the snapshot of `manifest`.
 pub fn get_min_write_version(manifest: &Manifest) -> Result<u8> {
     let state = CheckpointState::decode(&manifest.checkpoint_state)?;
-    Ok(rename_state_objects(&state.snapshot, str::to_owned)?.first().copied().unwrap_or(0))
+    // This reports a damaged snapshot, and one of a newer format.
+    list_state_objects(&state.snapshot)?;
+    Ok(get_state_write_version(&state.snapshot))
 }
 
 /// Returns whether `manifest` or its `records` have the last request of `backup`, with the same

@@ -96,5 +96,5 @@ pub async fn encode_copied_state(
         state.add_cleaning_pin(position);
     }
     builder.restart_history(&mut state, position, schema).await?;
-    Ok(state.encode_for_version(context.get_write_version()))
+    Ok(state.encode())
 }

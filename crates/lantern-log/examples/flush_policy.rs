@@ -137,7 +137,6 @@ async fn main() -> anyhow::Result<()> {
             let identity = NodeIdentity { address: String::new(), instance_id };
             let log =
                 Log::new(store.open_bucket(&runtime), runtime.clone(), identity, options.clone());
-            log.set_write_version_source(|| lantern_api::RELEASE_0_4_WRITE_VERSION);
             log
         })
         .collect();

@@ -5,14 +5,13 @@
 //! is lost finds in it that its stream has ended. A record that lags, or is missing or damaged,
 //! detects less, but never makes an intact stream look damaged.
 //!
-//! The record also decides a race during an upgrade. Lantern 0.3.0 ends a stream with one seal, which
+//! The record also fences a paused node of Lantern 0.3.0. That ends a stream with one seal, which
 //! does not fence a writer that repeats sections. That release seals the record before it uses an
 //! end, so a writer repeats sections only after it has stored a record that the release cannot read.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_bucket::{CasOutcome, Etag, Object, Priority};
 use tokio::time::sleep;
 
@@ -83,8 +82,7 @@ impl Store {
         is_sealed: bool,
     ) -> Result<(), LogError> {
         let key = stream.get_end_record_key();
-        let allows_repeats = stream.get_max_repeat_count() > 0
-            && self.get_write_version() >= RELEASE_0_4_WRITE_VERSION;
+        let allows_repeats = stream.get_max_repeat_count() > 0;
         while !version.record.is_sealed && (is_sealed || version.record.min_end < min_end) {
             let record = EndRecord {
                 min_end: min_end.max(version.record.min_end),

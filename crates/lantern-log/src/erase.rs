@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{CasOutcome, Etag, Priority};
-use lantern_encoding::Encoding;
 use tokio::time::sleep;
 
 use crate::{
@@ -145,8 +144,7 @@ impl PlaceholderClaim {
         let origin = log.0.store.reserve_tombstone_position(&tenant, None, claim_time).await?;
         let manifest =
             Manifest { checkpoint_state, ..create_tombstone(&tenant, incarnation, origin) };
-        let placeholder =
-            StoredManifest { manifest: manifest.clone(), etag, encoding: Encoding::Positional };
+        let placeholder = StoredManifest { manifest: manifest.clone(), etag };
         let tombstone = log.replace_manifest(Some(&placeholder), manifest).await?;
         log.schedule_blob_sweep(&tenant);
         log.run_in_background(SWEEP_DELAY, |log| async move {

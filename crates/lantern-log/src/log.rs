@@ -113,11 +113,6 @@ impl Log {
         Self::from_store(store, runtime, identity, options)
     }
 
-    /// Makes `source` supply the cluster's write version, which selects the formats that the log writes.
-    pub fn set_write_version_source(&self, source: impl Fn() -> u8 + Send + Sync + 'static) {
-        self.0.store.write_version_source.get_or_init(|| Box::new(source));
-    }
-
     pub(crate) fn from_store(
         store: Store,
         runtime: Runtime,

@@ -5,7 +5,6 @@ use std::ops::Deref;
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Etag;
-use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
 
 use crate::{Slot, StreamId, mutation::Mutation};
@@ -139,7 +138,6 @@ impl Manifest {
 pub struct StoredManifest {
     pub(crate) manifest: Manifest,
     pub(crate) etag: Etag,
-    pub(crate) encoding: Encoding,
 }
 
 impl Deref for StoredManifest {

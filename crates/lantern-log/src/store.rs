@@ -1,15 +1,10 @@
 //! The log's objects in the bucket: typed reads and conditional writes.
 
-use std::{
-    ops::Range,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, CreateOutcome, ErrorKind, Etag, Object, Priority};
-use lantern_encoding::Encoding;
 use lantern_runtime::Runtime;
 use tokio::time::sleep;
 
@@ -71,17 +66,14 @@ pub(crate) struct TrimVersion {
     etag: Option<Etag>,
 }
 
-type WriteVersionSource = Box<dyn Fn() -> u8 + Send + Sync>;
-
 #[derive(Clone)]
 pub(crate) struct Store {
     pub(crate) bucket: Bucket,
     pub(crate) pack_slot_count: u64,
-    pub(crate) write_version_source: Arc<OnceLock<WriteVersionSource>>,
     /// Replaces the priority of every download of a segment or a pack, but not that of a header.
     pub(crate) download_priority: Option<Priority>,
     pub(crate) records_creations: bool,
-    /// The encoder of positional manifests.
+    /// The manifests of a backup have another encoder.
     pub(crate) encode_manifest: fn(&Manifest) -> Bytes,
     pub(crate) runtime: Runtime,
     pub(crate) unreadable_keys: Arc<UnreadableKeys>,
@@ -90,11 +82,7 @@ pub(crate) struct Store {
 fn decode_stored_manifest(tenant: &TenantName, object: Object) -> Result<StoredManifest, LogError> {
     let manifest = format::decode_manifest(tenant, &object.bytes)
         .map_err(|error| LogError::from_decode_error(get_manifest_key(tenant), error))?;
-    Ok(StoredManifest {
-        manifest,
-        etag: object.etag,
-        encoding: format::get_manifest_encoding(&object.bytes),
-    })
+    Ok(StoredManifest { manifest, etag: object.etag })
 }
 
 fn decode_trim_version(stream: StreamId, object: Option<Object>) -> Result<TrimVersion, LogError> {
@@ -109,19 +97,12 @@ impl Store {
         Self {
             bucket,
             pack_slot_count,
-            write_version_source: Arc::default(),
             download_priority: None,
             records_creations: false,
             encode_manifest: format::encode_manifest,
             runtime,
             unreadable_keys: Arc::default(),
         }
-    }
-
-    /// Returns the cluster's write version. A log outside a cluster has the lowest supported one.
-    pub(crate) fn get_write_version(&self) -> u8 {
-        let source = self.write_version_source.get();
-        source.map_or(Encoding::Positional.get_write_version(), |source| source())
     }
 
     fn select_read_priority(&self, priority: Priority) -> Priority {
@@ -184,13 +165,7 @@ impl Store {
     ) -> Result<ManifestWrite, LogError> {
         next.counter = current.map_or(0, |current| current.counter) + 1;
         next.nonce = self.runtime.random_u64();
-        // A tagged manifest shows that the write version has risen, even if this process cannot know.
-        let encoding = (Encoding::from_write_version(self.get_write_version()))
-            .max(current.map_or(Encoding::Positional, |current| current.encoding));
-        let bytes = match encoding {
-            Encoding::Positional => (self.encode_manifest)(&next),
-            Encoding::Tagged => format::encode_tagged_manifest(&next),
-        };
+        let bytes = (self.encode_manifest)(&next);
         let key = get_manifest_key(&next.tenant);
         let expected = current.map(|current| &current.etag);
         let mut backoff = Backoff::new(&self.runtime);
@@ -215,11 +190,7 @@ impl Store {
                         }
                         backoff.wait_before_retry().await;
                     }
-                    return Ok(ManifestWrite::Won(StoredManifest {
-                        manifest: next,
-                        etag,
-                        encoding,
-                    }));
+                    return Ok(ManifestWrite::Won(StoredManifest { manifest: next, etag }));
                 }
                 Ok(CasOutcome::Lost { current } | CasOutcome::Unknown { current }) => {
                     let Some(object) = current else {

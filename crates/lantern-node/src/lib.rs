@@ -27,7 +27,6 @@ mod execution;
 mod failure_log;
 mod failure_store;
 mod homes;
-mod legacy;
 mod listing;
 mod memory;
 mod message;

@@ -6,8 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
-use lantern_cluster::{Envelope, HostId, NodeId, NodeLoad, Peer, PeerMessage};
-use lantern_encoding::{Encoding, MalformedValue};
+use lantern_cluster::{Envelope, HostId, NodeId, NodeLoad, Peer};
 use lantern_log::SealRequest;
 use lantern_runtime::Timestamp;
 use lantern_tenant::{FeedUpdate, ReadPosition};
@@ -16,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     NodeReply,
     homes::BlockRequest,
-    legacy,
     shards::{SessionId, ShardRequest},
 };
 
@@ -63,25 +61,6 @@ pub(crate) enum Message {
     CloseSession { tenant: TenantName, session_id: SessionId },
 }
 
-impl PeerMessage for Message {
-    fn encode_request(&self, envelope: Envelope, body: &[u8]) -> Bytes {
-        match envelope.get_encoding() {
-            Encoding::Positional => legacy::encode_request(envelope, self, body),
-            Encoding::Tagged => envelope.encode_message(self, body),
-        }
-    }
-
-    fn decode_request(
-        envelope: Envelope,
-        message: &Bytes,
-    ) -> Result<(Self, Bytes), MalformedValue> {
-        match envelope.get_encoding() {
-            Encoding::Positional => legacy::decode_request(envelope, message),
-            Encoding::Tagged => envelope.decode_message(message),
-        }
-    }
-}
-
 /// A [`NodeRequest`](crate::NodeRequest) without its body.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ForwardedRequest {
@@ -110,8 +89,6 @@ pub(crate) struct LoadReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MoveReadiness {
     Warm,
-    /// No node sends this. It keeps the indexes of the later variants in the positional encoding.
-    Cold,
     Declined,
     /// It can serve the tenant, but its cache lacks `missing_bytes`.
     Incomplete {
@@ -235,10 +212,27 @@ impl AttemptResult {
 
 #[cfg(test)]
 mod tests {
-    use lantern_cluster::Channel;
+    use lantern_cluster::{Channel, VersionRange};
+    use lantern_encoding::samples::check_samples;
+    use lantern_tenant::{ReaderRefusal, ReaderStatus};
     use proptest::prelude::*;
 
     use super::*;
+    use crate::status::NodeReport;
+
+    #[test]
+    fn released_encodings_are_unchanged() {
+        let samples = include_str!("encoding_samples.json");
+        check_samples::<Message>(samples, "Message");
+        check_samples::<ForwardedRequest>(samples, "ForwardedRequest");
+        check_samples::<Vec<TenantOperation>>(samples, "Vec<TenantOperation>");
+        check_samples::<AttemptResult>(samples, "AttemptResult");
+        check_samples::<MoveReadiness>(samples, "MoveReadiness");
+        check_samples::<ReaderStatus>(samples, "ReaderStatus");
+        check_samples::<Result<(), ReaderRefusal>>(samples, "Result<(), ReaderRefusal>");
+        check_samples::<LoadReport>(samples, "LoadReport");
+        check_samples::<NodeReport>(samples, "NodeReport");
+    }
 
     proptest! {
         #[test]
@@ -248,7 +242,6 @@ mod tests {
             trace_id: u128,
             index: prop::sample::Index,
             byte: u8,
-            version in 4..=5u8,
         ) {
             let header = Message::Serve(ForwardedRequest {
                 tenant: TenantName::new("tenant").unwrap(),
@@ -257,9 +250,9 @@ mod tests {
                 trace_id,
                 routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3), ..Default::default() },
             });
-            let envelope = Envelope { version, channel: Channel::Node };
-            let message = header.encode_request(envelope, &body);
-            prop_assert_eq!(Message::decode_request(envelope, &message), Ok((header, Bytes::from(body.clone()))));
+            let envelope = Envelope { version: VersionRange::CURRENT.max, channel: Channel::Node };
+            let message = envelope.encode_message(&header, &body);
+            prop_assert_eq!(envelope.decode_message::<Message>(&message), Ok((header, Bytes::from(body.clone()))));
 
             let attempt = AttemptResult::Reply(NodeReply { status: 200, body: body.into(), owner: None, clock: None });
             let (decoded, reply_body) = envelope.decode_message::<AttemptResult>(&attempt.encode(envelope)).unwrap();
@@ -267,7 +260,7 @@ mod tests {
 
             let mut mutated = message.to_vec();
             mutated[index.index(message.len())] = byte;
-            if let Ok((_, body)) = Message::decode_request(envelope, &mutated.into()) {
+            if let Ok((_, body)) = envelope.decode_message::<Message>(&mutated.into()) {
                 prop_assert!(body.len() < message.len());
             }
         }

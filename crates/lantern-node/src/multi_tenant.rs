@@ -8,8 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
-    ApiError, ClockEcho, ClockSample, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH,
-    MultiTenantSearch, RELEASE_0_4_WRITE_VERSION, TenantName, TenantOperation,
+    ApiError, ClockEcho, ClockSample, ErrorCode, ErrorResponse, Gate, MultiTenantSearch, TenantName, TenantOperation,
 };
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext, attach_guard};
 use lantern_tenant::{TenantConnector, TenantError};
@@ -101,14 +100,6 @@ impl Node {
     ) -> Result<(Bytes, Vec<ClockSample>), ApiError> {
         let request = &search.request;
         let (context, timeout) = (self.0.context.tenant_context.clone(), request.get_timeout());
-        let write_version = context.get_write_version();
-        if write_version < RELEASE_0_4_WRITE_VERSION {
-            return Err(ApiError::invalid_request(format!(
-                "{MULTI_TENANT_QUERY_PATH} needs write version {RELEASE_0_4_WRITE_VERSION}, but the \
-                 cluster has {write_version}; the write version rises ten minutes after the last \
-                 node is upgraded"
-            )));
-        }
         let work = WorkContext {
             deadline: Some(self.0.context.runtime.now().saturating_add(timeout)),
             ..WorkContext::new(Class::Query, TenantKey::from_name(request.tenants[0].name.as_str()))

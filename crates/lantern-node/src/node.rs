@@ -88,8 +88,6 @@ impl Node {
         let membership = cluster.clone();
         let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options)
             .with_write_version(move || membership.get_write_version());
-        let membership = cluster.clone();
-        log.set_write_version_source(move || membership.get_write_version());
         let context = Arc::new(NodeContext {
             cluster,
             log,
@@ -290,7 +288,7 @@ impl Node {
             }
             Message::UpdatePlan { planner } => {
                 self.call_placement(envelope, move |placement| {
-                    placement.update_plan(planner, envelope.get_encoding(), &body)
+                    placement.update_plan(planner, &body)
                 })
                 .await
             }
@@ -336,7 +334,7 @@ impl Node {
                 self.0.router.record_incarnation(&tenant, incarnation);
                 envelope.encode_message(&(), &[])
             }
-            Message::GetStatus => self.create_report().encode_reply(envelope),
+            Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
         }
     }
 }

@@ -5,14 +5,12 @@ mod zone_capacity;
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use lantern_api::{
     ClockOffset, ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus,
     StoppedNode, TenantOperation, TenantStatus, UnavailableTenant,
 };
-use lantern_cluster::{Envelope, Health, MemberView};
-use lantern_encoding::Encoding;
+use lantern_cluster::{Health, MemberView};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -20,7 +18,6 @@ use self::verdict::{ReporterState, compute_verdict};
 use crate::{
     Node,
     failure_log::{FailureRecords, MIN_BUCKET_STALL},
-    legacy,
     message::Message,
     ownership::OpenTenant,
     traffic::{RequestTimer, TrafficCounts},
@@ -43,17 +40,6 @@ pub(crate) struct NodeReport {
     pub traffic: TrafficCounts,
     #[serde(default, with = "lantern_api::tagged_only")]
     pub bucket_error_percent: Option<u64>,
-}
-
-impl NodeReport {
-    pub fn encode_reply(&self, envelope: Envelope) -> Bytes {
-        match envelope.get_encoding() {
-            Encoding::Positional => {
-                envelope.encode_message(self, &legacy::encode_report_body(self))
-            }
-            Encoding::Tagged => envelope.encode_message(self, &[]),
-        }
-    }
 }
 
 impl Node {
@@ -143,9 +129,7 @@ impl Node {
             return Some(self.create_report());
         }
         let call = self.0.context.call_peer(&member.peer, &Message::GetStatus, &[]);
-        let (mut report, body) = timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?;
-        legacy::apply_report_body(&mut report, &body);
-        Some(report)
+        Some(timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?.0)
     }
 
     pub(crate) fn create_report(&self) -> NodeReport {

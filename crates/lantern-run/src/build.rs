@@ -80,7 +80,7 @@ impl BuildOptions {
             max_code_buffer_bytes: usize::MAX,
             max_output_buffer_bytes: usize::MAX,
             max_dead_file_fraction: None,
-            write_version: lantern_api::RELEASE_0_4_WRITE_VERSION,
+            write_version: lantern_api::RELEASE_0_5_WRITE_VERSION,
         }
     }
 }

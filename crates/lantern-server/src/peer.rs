@@ -3,7 +3,7 @@
 //! Whoever can read the bucket can already read every tenant, so the secret needs no other
 //! distribution, and a new node needs nothing but its bucket credentials.
 //!
-//! From write version 5, small messages share a [`message_stream`](crate::message_stream). Probes,
+//! Small messages share a [`message_stream`](crate::message_stream). Probes,
 //! large messages and bulk reads have a request each, on connections of their own.
 
 use std::{collections::HashMap, sync::Arc};
@@ -22,9 +22,7 @@ use futures::{
 };
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use lantern_api::{
-    ApiError, DATABASE_HEADER, ErrorCode, RELEASE_0_4_WRITE_VERSION, limits::MAX_REQUEST_BYTES,
-};
+use lantern_api::{ApiError, DATABASE_HEADER, ErrorCode, limits::MAX_REQUEST_BYTES};
 use lantern_cluster::{Channel, Envelope};
 use lantern_node::{PeerTransport, TransportError, select_connection};
 use lantern_runtime::Runtime;
@@ -126,9 +124,9 @@ impl HttpTransport {
 
     /// Returns the stream to `address` that carries `message`, or `None` if that needs its own request.
     fn ensure_stream(&self, address: &str, message: &[u8]) -> Option<SharedStream> {
-        let envelope = postcard::from_bytes::<Envelope>(message).ok().filter(|envelope| {
-            envelope.version >= RELEASE_0_4_WRITE_VERSION && message.len() <= MAX_PAYLOAD_BYTES
-        })?;
+        let envelope = postcard::from_bytes::<Envelope>(message)
+            .ok()
+            .filter(|_| message.len() <= MAX_PAYLOAD_BYTES)?;
         let mut streams = match envelope.channel {
             Channel::Node => self.streams[0].lock(),
             Channel::QueryBlocks => self.streams[1].lock(),

@@ -224,7 +224,7 @@ impl Benchmark {
         let encode = tenant.snapshot.encode_state(
             &marks_key,
             None,
-            lantern_snapshot::Encoding::Tagged,
+            lantern_api::RELEASE_0_5_WRITE_VERSION,
             Priority::Checkpoint,
         );
         let state = self.measure("dead marks", encode).await?;
@@ -290,7 +290,7 @@ impl Benchmark {
             .encode_state(
                 &self.create_key(),
                 None,
-                lantern_snapshot::Encoding::Tagged,
+                lantern_api::RELEASE_0_5_WRITE_VERSION,
                 Priority::Checkpoint,
             )
             .await?;

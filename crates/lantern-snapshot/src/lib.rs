@@ -39,7 +39,7 @@ pub use read::{NeighborScan, RowBatchReader, RowLocation, locate_rows_in_parts};
 pub use shard_state::{SentValues, ShardCache, ShardEncoder, ShardState};
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{
-    BaseOptions, EncodedState, encode_empty_state, get_state_encoding, list_state_objects,
+    BaseOptions, EncodedState, encode_empty_state, get_state_write_version, list_state_objects,
     rename_state_objects, verify_new_objects, verify_state,
 };
 pub use usage::DataUsage;

@@ -1,6 +1,7 @@
 //! The checkpoint state: what a manifest stores to restore a snapshot.
 //!
 //! It is a format version byte followed by a tagged [`StoredState`]; the manifest has the checksum.
+//! From version 5, the format version is the write version that its schema and its runs need.
 
 mod legacy;
 
@@ -9,7 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use lantern_api::{Position, check_format_version};
+use lantern_api::{
+    Position, RELEASE_0_4_WRITE_VERSION, RELEASE_0_5_WRITE_VERSION, check_format_version,
+};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, StoredObject, verify_block};
 use lantern_encoding::Encoding;
@@ -27,7 +30,8 @@ use crate::snapshot::SnapshotState;
 use crate::stored_marks::{self, MarksLocation, MarksSource, RunMarks};
 use crate::{PartId, Snapshot};
 
-const FORMAT_VERSION: u8 = 5;
+const MIN_TAGGED_VERSION: u8 = RELEASE_0_4_WRITE_VERSION;
+const MAX_FORMAT_VERSION: u8 = RELEASE_0_5_WRITE_VERSION;
 /// What errors name in place of an object key.
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
@@ -62,29 +66,21 @@ impl StoredState {
         MarksSource { marks: self.marks.clone(), base: self.marks_base.clone() }
     }
 
-    fn encode(&self, encoding: Encoding) -> Bytes {
-        // A successor may learn the write version later than the owner that wrote a row file, passed a
-        // quantizer on or declared an f16 field.
-        let needs_version_5 = self.schema.has_f16_field()
-            || self.runs.iter().any(|StoredRun { reference, .. }| {
-                !reference.row_files.is_empty() || reference.summary.has_inherited_quantizer
-            });
-        let bytes = match encoding {
-            Encoding::Positional if !needs_version_5 => legacy::encode_state(self),
-            _ => Encoding::Tagged.encode_value(&[FORMAT_VERSION], self, &[]),
-        };
+    fn encode(&self, write_version: u8) -> Bytes {
+        let version = write_version.clamp(MIN_TAGGED_VERSION, MAX_FORMAT_VERSION);
+        let bytes = Encoding::Tagged.encode_value(&[version], self, &[]);
         // A state stays in memory while its tenant is open, so it should have no spare capacity.
         bytes.into_boxed_slice().into()
     }
 }
 
-/// Returns the encoding of the snapshot `state`.
-pub fn get_state_encoding(state: &[u8]) -> Encoding {
-    if state.first() >= Some(&FORMAT_VERSION) { Encoding::Tagged } else { Encoding::Positional }
+/// Returns the lowest supported write version whose nodes read the snapshot `state`.
+pub fn get_state_write_version(state: &[u8]) -> u8 {
+    state.first().map_or(MIN_TAGGED_VERSION, |version| MIN_TAGGED_VERSION.max(*version))
 }
 
 /// Returns the state of a snapshot that has `schema` and no data.
-pub fn encode_empty_state(schema: TenantSchema, encoding: Encoding) -> Bytes {
+pub fn encode_empty_state(schema: TenantSchema, write_version: u8) -> Bytes {
     let marks = MarksLocation::Inline(Bytes::new());
     StoredState {
         schema: schema.into(),
@@ -93,7 +89,7 @@ pub fn encode_empty_state(schema: TenantSchema, encoding: Encoding) -> Bytes {
         marks,
         marks_base: None,
     }
-    .encode(encoding)
+    .encode(write_version)
 }
 
 pub struct EncodedState {
@@ -104,7 +100,7 @@ pub struct EncodedState {
     pub marks_base: Option<MarksBase>,
 }
 
-/// Lets [`Snapshot::encode_state`] store large marks as a delta, which needs the tagged encoding.
+/// Lets [`Snapshot::encode_state`] store large marks as a delta.
 pub struct BaseOptions {
     /// The base of an earlier state. The caller must keep its object in the bucket.
     pub previous: Option<MarksBase>,
@@ -135,7 +131,7 @@ impl Snapshot {
         &self,
         marks_key: &str,
         base_options: Option<BaseOptions>,
-        encoding: Encoding,
+        write_version: u8,
         priority: Priority,
     ) -> Result<EncodedState, RunError> {
         let parts = self.load_parts().await?;
@@ -153,7 +149,6 @@ impl Snapshot {
             });
             keyed_marks.push((run.get_reference().key.as_str(), marks));
         }
-        let base_options = base_options.filter(|_| matches!(encoding, Encoding::Tagged));
         let (mut marks, marks_base) =
             self.encode_bitmaps(&keyed_marks, base_options, priority).await?;
         marks.extend(stored_marks::encode_entries(parts));
@@ -173,7 +168,7 @@ impl Snapshot {
         };
         object_keys
             .extend(state.get_marks_source().iterate_objects().map(|(key, _)| key.to_owned()));
-        Ok(EncodedState { bytes: state.encode(encoding), object_keys, marks_base })
+        Ok(EncodedState { bytes: state.encode(write_version), object_keys, marks_base })
     }
 
     /// Returns the bitmaps of `runs`, and the base of which they are a delta. It uploads a new one.
@@ -265,7 +260,7 @@ pub fn rename_state_objects(
     let mut source = stored.get_marks_source();
     source.rename_objects(get_new_key);
     (stored.marks, stored.marks_base) = (source.marks, source.base);
-    Ok(stored.encode(get_state_encoding(state)))
+    Ok(stored.encode(get_state_write_version(state)))
 }
 
 /// Reads every object that the checkpoint `state` references from the bucket, and returns one
@@ -310,9 +305,11 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
         [] => return Ok(None),
         [1, encoded @ ..] => legacy::decode_state_v1(encoded),
         [2..=4, encoded @ ..] => legacy::decode_state_v2(encoded),
-        [FORMAT_VERSION, encoded @ ..] => Encoding::Tagged.decode_value(encoded),
+        [MIN_TAGGED_VERSION..=MAX_FORMAT_VERSION, encoded @ ..] => {
+            Encoding::Tagged.decode_value(encoded)
+        }
         [version, ..] => {
-            check_format_version("snapshot state", *version, FORMAT_VERSION)
+            check_format_version("snapshot state", *version, MAX_FORMAT_VERSION)
                 .map_err(|cause| RunError::NewerFormat { key: STATE_KEY.to_owned(), cause })?;
             return Err(report_corruption(DecodeError("invalid format version")));
         }

@@ -168,7 +168,7 @@ impl Checkpoint {
             return Ok(bytes.clone());
         }
         let (view, marks_key) = (self.view.clone(), create_object_key(scope));
-        let encoding = scope.get_context().get_encoding();
+        let write_version = scope.get_context().get_write_version();
         let is_linked =
             |base: &MarksBase| self.linked_objects.iterate_keys().any(|key| key == base.get_key());
         let previous = self.marks_base.clone().filter(is_linked);
@@ -176,7 +176,7 @@ impl Checkpoint {
         let encode = async move {
             Ok(view
                 .snapshot
-                .encode_state(&marks_key, base_options, encoding, Priority::Checkpoint)
+                .encode_state(&marks_key, base_options, write_version, Priority::Checkpoint)
                 .await?)
         };
         let encoded = scope.spawn_task(Class::Checkpoint, encode).abort_on_drop().await?;

@@ -7,14 +7,14 @@ mod separation;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
+use lantern_api::{
+    ApiError, Position, RELEASE_0_4_WRITE_VERSION, Schema, TenantName, check_format_version,
+};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::StoredObject;
 use lantern_encoding::Encoding;
 use lantern_run::{DecodeError, RunError, TenantSchema};
-use lantern_snapshot::{
-    Snapshot, encode_empty_state, get_state_encoding, list_state_objects, verify_new_objects,
-};
+use lantern_snapshot::{Snapshot, encode_empty_state, list_state_objects, verify_new_objects};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -142,22 +142,8 @@ impl CheckpointState {
         }
     }
 
-    /// Encodes this state in the encoding of its snapshot. A tool that has no write version uses
-    /// this, so that the cluster which wrote the snapshot can read the result.
     pub fn encode(&self) -> Bytes {
-        self.encode_as(get_state_encoding(&self.snapshot))
-    }
-
-    pub fn encode_for_version(&self, write_version: u8) -> Bytes {
-        self.encode_as(Encoding::from_write_version(write_version))
-    }
-
-    fn encode_as(&self, encoding: Encoding) -> Bytes {
-        let bytes = match encoding {
-            Encoding::Positional => legacy::encode_state(self),
-            Encoding::Tagged => encoding.encode_value(&[FORMAT_VERSION], self, &[]),
-        };
-        bytes.into_boxed_slice().into()
+        Encoding::Tagged.encode_value(&[FORMAT_VERSION], self, &[]).into_boxed_slice().into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, RunError> {
@@ -195,10 +181,12 @@ impl TenantContext {
     }
 }
 
-/// Returns the checkpoint state of a new tenant with `schema`, which write version 4 can read.
+/// Returns the checkpoint state of a new tenant with `schema`, which every supported write version can read.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
-    let snapshot =
-        encode_empty_state(TenantSchema::default().add_fields(schema, &[])?, Encoding::Positional);
+    let snapshot = encode_empty_state(
+        TenantSchema::default().add_fields(schema, &[])?,
+        RELEASE_0_4_WRITE_VERSION,
+    );
     Ok(CheckpointState::new(snapshot, schema, StateTrailer::default()).encode())
 }
 
@@ -257,12 +245,11 @@ mod tests {
             position: u64,
             index: usize,
             byte: u8,
-            write_version in 4..=5u8,
         ) {
             let (snapshot, position) = (Bytes::from(snapshot), Position(position));
             let pins = vec![(position, PinHolders::from([(None, 5), (Some("id".into()), 6)]), snapshot.clone())];
             let state = CheckpointState { snapshot, last_write_position: position, pins, trailer: Some(StateTrailer::default()), ..Default::default() };
-            let mut bytes = state.encode_for_version(write_version).to_vec();
+            let mut bytes = state.encode().to_vec();
             prop_assert_eq!(CheckpointState::decode(&bytes).unwrap(), state);
             let length = bytes.len();
             bytes[index % length] = byte;

@@ -12,7 +12,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use lantern_api::{ApiError, Position, SettingKey};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -301,10 +300,6 @@ impl Checkpointer {
         self.publish_state(checkpoint, pins, state).await
     }
 
-    fn encode_state(&self, state: &CheckpointState) -> Bytes {
-        state.encode_for_version(self.scope.get_context().get_write_version())
-    }
-
     async fn publish_state(
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
@@ -314,8 +309,7 @@ impl Checkpointer {
         if !self.log.is_deposed() {
             record_write();
         }
-        let result =
-            self.log.publish_checkpoint(checkpoint.get_position(), self.encode_state(&state)).await;
+        let result = self.log.publish_checkpoint(checkpoint.get_position(), state.encode()).await;
         // The write may have won, so this epoch no longer knows what the manifest references.
         result.inspect_err(|_| {
             self.log.abandon();

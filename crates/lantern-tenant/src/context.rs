@@ -8,15 +8,15 @@ use std::{
     time::Duration,
 };
 
+use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_api::{ApiError, ErrorCode, MultiTenantResponse, MultiTenantSearch, TenantName};
 use lantern_cache::Cache;
-use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
 use lantern_query::{Shard, TenantConnector};
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, TaskSize, WorkContext};
-use lantern_snapshot::{Part, ShardCache, Snapshot, get_state_encoding};
+use lantern_snapshot::{Part, ShardCache, Snapshot, get_state_write_version};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
@@ -145,7 +145,7 @@ impl TenantContext {
             tail_pacer: Arc::default(),
             shard_router: Arc::default(),
             flush_requests,
-            write_version_source: Arc::new(|| 0),
+            write_version_source: Arc::new(|| RELEASE_0_4_WRITE_VERSION),
             observed_write_version: Arc::default(),
         }
     }
@@ -174,7 +174,7 @@ impl TenantContext {
         ShardCache::new(self.store.clone())
     }
 
-    /// Returns the protocol version whose formats every node reads, or 0 outside a cluster.
+    /// Returns the protocol version whose formats every node reads. Outside a cluster, it is the lowest one.
     pub fn get_write_version(&self) -> u8 {
         (self.write_version_source)().max(self.observed_write_version.load(Relaxed))
     }
@@ -182,14 +182,7 @@ impl TenantContext {
     /// Call before a state is derived from the encoded `snapshot`. Its writer may have learned of a
     /// higher write version before this node, and no state may claim a lower one than its runs need.
     pub(crate) fn observe_state(&self, snapshot: &[u8]) {
-        if let encoding @ Encoding::Tagged = get_state_encoding(snapshot) {
-            self.observed_write_version.fetch_max(encoding.get_write_version(), Relaxed);
-        }
-    }
-
-    /// Returns the encoding of the states that this node writes.
-    pub(crate) fn get_encoding(&self) -> Encoding {
-        Encoding::from_write_version(self.get_write_version())
+        self.observed_write_version.fetch_max(get_state_write_version(snapshot), Relaxed);
     }
 
     pub fn get_cpu_scheduler(&self) -> &CpuScheduler {

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{ApiError, Gate, Position, RELEASE_0_4_WRITE_VERSION, SettingKey};
+use lantern_api::{ApiError, Gate, Position, SettingKey};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::needs_request_run;
@@ -136,11 +136,10 @@ impl Maintenance {
         let start = *self.covered_key_lookups.lock();
         let snapshot = self.replica.get_view().snapshot;
         let row_count = self.head.lock_state().get_max_row_count_after(snapshot.get_position());
-        // Commits wait for the exact replay on a successor of release 0.3, and near a storage quota.
+        // Commits wait for the exact replay near a storage quota.
         let quota = snapshot.get_schema().get_setting(SettingKey::LogicalBytes);
-        let needs_exact_replay = self.scope.get_context().get_write_version()
-            < RELEASE_0_4_WRITE_VERSION
-            || quota.is_some_and(|quota| snapshot.get_max_logical_bytes() > quota / 2);
+        let needs_exact_replay =
+            quota.is_some_and(|quota| snapshot.get_max_logical_bytes() > quota / 2);
         let kind = if needs_exact_replay { ReplayKind::Exact } else { ReplayKind::Provisional };
         KeyDownloadEstimate {
             applied_bytes: snapshot.estimate_key_download_bytes(kind, start, 0),

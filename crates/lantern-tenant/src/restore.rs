@@ -259,7 +259,7 @@ impl Engine {
             Some(history) => history.schedule_reminder(&self.scope, 0).await?,
             None => store_reminder(&self.scope, self.scope.get_store_time_ms()).await?,
         }
-        let state = state.encode_for_version(self.scope.get_context().get_write_version());
+        let state = state.encode();
         self.log.release(position, state).await.map_err(report_unknown_outcome)?;
         Ok(result)
     }
@@ -310,9 +310,7 @@ impl TenantContext {
                 .await?
             {
                 RestorePlan::Replayed(position) => RestorePlan::Replayed(position),
-                RestorePlan::Pending(state) => {
-                    RestorePlan::Pending(state.encode_for_version(self.get_write_version()))
-                }
+                RestorePlan::Pending(state) => RestorePlan::Pending(state.encode()),
             },
         )
     }
@@ -324,14 +322,13 @@ impl TenantContext {
         tombstone: Option<&Manifest>,
         declarations: &Schema,
     ) -> Result<Bytes, ApiError> {
-        declarations.check_write_version(self.get_write_version())?;
         let position =
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
         let (scope, _guard) = self.create_scope(tenant, tombstone);
         let (schema, trailer) = self.inherit_name(&scope, tombstone).await?;
         let schema = schema.add_fields(declarations, &[])?;
         let mut state = CheckpointState::new(
-            encode_empty_state(schema.clone(), self.get_encoding()),
+            encode_empty_state(schema.clone(), self.get_write_version()),
             declarations,
             trailer,
         );
@@ -342,6 +339,6 @@ impl TenantContext {
             // An object under a name without a manifest would look like a lost manifest.
             state.history = Some(History::start_inline(&scope, &root)?);
         }
-        Ok(state.encode_for_version(self.get_write_version()))
+        Ok(state.encode())
     }
 }

@@ -9,7 +9,7 @@ use lantern_api::{
 };
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
-use lantern_snapshot::{Encoding, Snapshot, encode_empty_state};
+use lantern_snapshot::{Snapshot, encode_empty_state};
 
 use crate::{
     TenantContext,
@@ -70,8 +70,8 @@ pub(crate) fn encode_final_state(
         return Bytes::new();
     }
     let trailer = Some(StateTrailer { predecessors, ..Default::default() });
-    let snapshot = encode_empty_state(quotas, Encoding::from_write_version(write_version));
-    CheckpointState { snapshot, trailer, ..Default::default() }.encode_for_version(write_version)
+    let snapshot = encode_empty_state(quotas, write_version);
+    CheckpointState { snapshot, trailer, ..Default::default() }.encode()
 }
 
 impl CheckpointState {
@@ -161,7 +161,7 @@ impl TenantContext {
             });
         }
         if scope == ErasureScope::Expired && state.history.is_some() {
-            return Ok(state.encode_for_version(self.get_write_version()));
+            return Ok(state.encode());
         }
         let schema = match self.decode_schema(&state.snapshot) {
             Err(RunError::Corrupt { .. }) => TenantSchema::default(),
@@ -183,7 +183,7 @@ impl TenantContext {
         if let Some(trailer) = &mut state.trailer {
             is_changed |= Box::pin(update_predecessors(&scope, &mut trailer.predecessors)).await?;
         }
-        Ok(if is_changed { state.encode_for_version(self.get_write_version()) } else { encoded })
+        Ok(if is_changed { state.encode() } else { encoded })
     }
 
     /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`.

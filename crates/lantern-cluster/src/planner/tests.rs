@@ -382,14 +382,12 @@ fn stored_plan_round_trips_and_damage_is_detected() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.tenants.truncate(3);
     cluster.run_until_stable();
-    for write_version in [4, 5] {
-        let bytes = cluster.plan.encode(7, write_version);
-        assert_eq!(Plan::decode(&bytes).as_ref(), Some(&cluster.plan));
-        for index in 0..bytes.len() {
-            let mut damaged = bytes.clone();
-            damaged[index] ^= 1;
-            assert!(Plan::decode(&damaged).is_none_or(|plan| plan == cluster.plan));
-        }
+    let bytes = cluster.plan.encode(7);
+    assert_eq!(Plan::decode(&bytes).as_ref(), Some(&cluster.plan));
+    for index in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[index] ^= 1;
+        assert!(Plan::decode(&damaged).is_none_or(|plan| plan == cluster.plan));
     }
 }
 

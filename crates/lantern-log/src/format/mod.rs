@@ -141,27 +141,14 @@ fn decode_value<T: DeserializeOwned>(format: Format, object: &[u8]) -> Result<T,
     Ok(postcard::from_bytes(unwrap_payload(format, object)?.0)?)
 }
 
-/// Encodes a manifest object for write version 5.
-pub fn encode_tagged_manifest(manifest: &Manifest) -> Bytes {
+/// Encodes a manifest object of a database.
+pub fn encode_manifest(manifest: &Manifest) -> Bytes {
     wrap_payload(TAGGED_MANIFEST_FORMAT, &Encoding::Tagged.encode_value(&[], manifest, &[])).into()
 }
 
 /// Returns the version that the envelope of `object` names, without verifying it.
 fn get_format_version(object: &[u8]) -> u32 {
     object.as_chunks().0.get(1).map_or(0, |version| u32::from_le_bytes(*version))
-}
-
-/// Returns the encoding that the envelope of the manifest `object` names, without verifying it.
-pub(crate) fn get_manifest_encoding(object: &[u8]) -> Encoding {
-    match get_format_version(object) >= TAGGED_MANIFEST_FORMAT.version {
-        true => Encoding::Tagged,
-        false => Encoding::Positional,
-    }
-}
-
-/// Encodes a manifest object for write version 4.
-pub fn encode_manifest(manifest: &Manifest) -> Bytes {
-    wrap_payload(MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
 
 /// Encodes a manifest object of a backup.
@@ -179,9 +166,9 @@ pub fn decode_manifest(tenant: &TenantName, object: &[u8]) -> Result<Manifest, D
     if object.starts_with(PLACEHOLDER_MAGIC) {
         return Err(DecodeError::Placeholder);
     }
-    let manifest: Manifest = match get_manifest_encoding(object) {
-        Encoding::Positional => decode_positional_manifest(object)?,
-        Encoding::Tagged => {
+    let manifest: Manifest = match get_format_version(object) < TAGGED_MANIFEST_FORMAT.version {
+        true => decode_positional_manifest(object)?,
+        false => {
             Encoding::Tagged.decode_value(unwrap_payload(TAGGED_MANIFEST_FORMAT, object)?.0)?
         }
     };

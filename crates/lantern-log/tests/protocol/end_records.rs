@@ -150,7 +150,7 @@ async fn quiet_writer_waits_for_no_stalled_read_of_its_end_record() {
 async fn missing_or_damaged_end_record_fails_no_request_and_is_replaced() {
     for content in [None, Some(Bytes::from("damaged"))] {
         let bucket = MemoryBucket::default();
-        let [old, new] = start_nodes_at_version_4(&bucket);
+        let [old, new] = start_nodes(&bucket);
         let (id, log) = (old.stream.get_id(), old.create_tenant("t").await);
         let key = id.get_end_record_key();
         let read_record = || decode_end_record(id, &bucket.inspect_object(&key).unwrap());
@@ -158,14 +158,14 @@ async fn missing_or_damaged_end_record_fails_no_request_and_is_replaced() {
             commit_records(&log, 16).await;
             assert_eq!(
                 read_record(),
-                Ok(EndRecord { min_end, is_sealed: false, allows_repeats: false })
+                Ok(EndRecord { min_end, is_sealed: false, allows_repeats: true })
             );
             bucket.overwrite_object(&key, content.clone());
         }
         assert_eq!(new.take_over("t").await.1.len(), 32);
         assert_eq!(
             read_record(),
-            Ok(EndRecord { min_end: Slot(32), is_sealed: true, allows_repeats: false })
+            Ok(EndRecord { min_end: Slot(32), is_sealed: true, allows_repeats: true })
         );
     }
 }

@@ -104,9 +104,9 @@ async fn damaged_segment_stays_while_a_neighbour_needs_it() {
 #[lantern_virtual_time::test]
 async fn intact_or_newer_manifest_is_not_claimed_as_damaged() {
     let bucket = MemoryBucket::default();
-    let [old, new] = start_nodes_at_version_4(&bucket);
+    let [old, new] = start_nodes(&bucket);
     old.create_tenant("t").await;
-    for version in [2, 3] {
+    for version in [5, 6] {
         set_format_version(&bucket, MANIFEST_KEY, version);
         let result = new.log.claim_damaged_manifest(&parse_name("t")).await;
         assert!(matches!(result, Err(LogError::Superseded { .. })));

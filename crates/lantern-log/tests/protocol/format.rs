@@ -122,9 +122,9 @@ proptest! {
 
     #[test]
     fn manifest_round_trips_and_detects_damage(
-        manifest in generate_manifest(), index: Index, mask in 1..=255u8,
+        manifest in generate_manifest(), is_backup: bool, index: Index, mask in 1..=255u8,
     ) {
-        let object = encode_manifest(&manifest);
+        let object = if is_backup { encode_backup_manifest(&manifest) } else { encode_manifest(&manifest) };
         prop_assert_eq!(decode_manifest(&parse_name("other"), &object), Err(DecodeError::Misplaced));
         prop_assert_eq!(decode_manifest(&parse_name("t"), &object), Ok(manifest));
         for damaged in create_damaged_copies(&object, index, mask) {
@@ -138,14 +138,18 @@ proptest! {
         manifest in generate_manifest(),
         sections in vec(vec(generate_batch(), 1..4), 1..=3),
         changes in vec(any::<(Index, u8)>(), 1..6),
+        is_backup: bool,
     ) {
         let change_bytes = |bytes: &mut [u8]| {
             changes.iter().for_each(|(index, byte)| bytes[index.index(bytes.len())] = *byte);
         };
-        let mut object = encode_manifest(&manifest).to_vec();
+        let encode = if is_backup { encode_backup_manifest } else { encode_manifest };
+        let mut object = encode(&manifest).to_vec();
+        let old_checksum = compute_checksum(&object[12..]);
         change_bytes(&mut object[12..]);
         let checksum = compute_checksum(&object[12..]);
-        object[8..12].copy_from_slice(&checksum);
+        // This keeps the version's mask of the stored checksum.
+        (0..4).for_each(|index| object[8 + index] ^= old_checksum[index] ^ checksum[index]);
         if let Ok(decoded) = decode_manifest(&manifest.tenant, &object) {
             prop_assert!(decoded.closed_extents.len() + decoded.checkpoint_state.len() < object.len());
         }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lantern_api::{Position, RELEASE_0_4_WRITE_VERSION, TenantName};
+use lantern_api::{Position, TenantName};
 use lantern_bucket::{Bucket, RequestKind, simulated::MemoryBucket};
 use lantern_log::{
     Claim, Log, LogError, LogOptions, NodeIdentity, Slot, StoredManifest, Stream, TenantLog,
@@ -31,44 +31,19 @@ pub fn parse_name(name: &str) -> TenantName {
     name.parse().unwrap()
 }
 
-/// Selects the write version of [`TestNode::start`]. See [`crate::write_version_4`].
-pub const WRITE_VERSION_VARIABLE: &str = "LANTERN_TEST_WRITE_VERSION";
-
-pub fn get_write_version() -> u8 {
-    let value = std::env::var(WRITE_VERSION_VARIABLE);
-    value.map_or(RELEASE_0_4_WRITE_VERSION, |text| text.parse().unwrap())
-}
-
 /// Starts `N` nodes on `bucket`.
 pub fn start_nodes<const N: usize>(bucket: &MemoryBucket) -> [TestNode; N] {
     std::array::from_fn(|index| TestNode::start(bucket, index as u64 + 1, LogOptions::default()))
 }
 
-/// Starts `N` nodes that write what release 0.3.0 can read.
-pub fn start_nodes_at_version_4<const N: usize>(bucket: &MemoryBucket) -> [TestNode; N] {
-    std::array::from_fn(|index| {
-        TestNode::start_at_version(bucket, index as u64 + 1, LogOptions::default(), 4)
-    })
-}
-
 impl TestNode {
     pub fn start(bucket: &MemoryBucket, instance_id: u64, options: LogOptions) -> Self {
-        Self::start_at_version(bucket, instance_id, options, get_write_version())
-    }
-
-    pub fn start_at_version(
-        bucket: &MemoryBucket,
-        instance_id: u64,
-        options: LogOptions,
-        write_version: u8,
-    ) -> Self {
         let process = SimulatedProcess::new(instance_id);
         let (runtime, address) = (process.get_runtime(), format!("node-{instance_id}"));
         let backend = GatedBackend::new(bucket.create_client(&address));
         let bucket = Bucket::new(Arc::new(backend.clone()), runtime.clone());
         let identity = NodeIdentity { address, instance_id };
         let log = Log::new(bucket.clone(), runtime.clone(), identity, options);
-        log.set_write_version_source(move || write_version);
         Self { process, runtime, backend, bucket, stream: log.create_stream(), log }
     }
 

@@ -21,4 +21,3 @@ mod repeats;
 mod takeover;
 mod unavailable_listings;
 mod undetectable_losses;
-mod write_version_4;

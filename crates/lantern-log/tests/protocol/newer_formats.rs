@@ -1,7 +1,7 @@
 //! An object of a later release is reported as such, and nothing passes over it.
 
 use lantern_bucket::simulated::MemoryBucket;
-use lantern_log::{Collection, LogError};
+use lantern_log::{Collection, LogError, format::encode_backup_manifest};
 
 use crate::harness::*;
 
@@ -55,15 +55,17 @@ async fn newer_blob_and_trim_are_reported() {
 }
 
 #[lantern_virtual_time::test]
-async fn manifests_are_written_in_version_2_and_a_newer_one_covers_nothing() {
+async fn manifests_are_written_in_version_5_and_a_newer_one_covers_nothing() {
     let bucket = MemoryBucket::default();
-    let ([old, new], key) = (start_nodes_at_version_4(&bucket), "tenants/t/manifest");
+    let ([old, new], key) = (start_nodes(&bucket), "tenants/t/manifest");
     commit_text(&old.create_tenant("t").await, "record").await.unwrap();
+    let manifest = old.read_manifest("t").await;
+    bucket.overwrite_object(key, Some(encode_backup_manifest(&manifest)));
     set_format_version(&bucket, key, 1);
     checkpoint_all(&new.take_over("t").await.0).await;
-    assert_eq!(bucket.inspect_object(key).unwrap()[4..8], [2, 0, 0, 0]);
+    assert_eq!(bucket.inspect_object(key).unwrap()[4..8], [5, 0, 0, 0]);
 
-    set_format_version(&bucket, key, 3);
+    set_format_version(&bucket, key, 6);
     assert_newer_format(new.log.read_manifest(&parse_name("t")).await, key);
     let collection = new.log.collect_stream(old.stream.get_id()).await.unwrap();
     assert_eq!(collection, Collection::Pinned(vec![parse_name("t")]));

@@ -122,12 +122,10 @@ async fn takeover_starts_again_if_its_second_seal_is_lost_within_the_append_leas
 
 /// Release 0.3.0 reads only version 1 of each object, and ends a stream with one seal.
 #[lantern_virtual_time::test]
-async fn no_section_is_repeated_while_the_previous_release_could_seal_the_stream() {
-    for (write_version, is_record_held, repeats) in
-        [(4, false, false), (5, true, false), (5, false, true)]
-    {
+async fn no_section_is_repeated_while_an_old_release_could_seal_the_stream() {
+    for (is_record_held, repeats) in [(true, false), (false, true)] {
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
-        let node = TestNode::start_at_version(&bucket, 1, LogOptions::default(), write_version);
+        let [node] = start_nodes(&bucket);
         if is_record_held {
             node.backend.add_gate(RequestKind::Put, "ends/", Stage::BeforeEffect);
         }

@@ -2,7 +2,7 @@
 //!
 //! A successor evaluates commits on a provisional snapshot, which looks up only the ids of bulk
 //! patches. So a tail of small patches of scattered rows can read a thousand times its size. Near a
-//! storage quota, and before write version 5, that holds for all written ids.
+//! storage quota, that holds for all written ids.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
-use lantern_api::{RELEASE_0_4_WRITE_VERSION, TenantName};
+use lantern_api::TenantName;
 use lantern_cluster::{Cluster, Peer};
 use lantern_log::{SealRequest, Slot, SlotReports, StreamId, VerifiedEnd};
 use tokio::time::{sleep, timeout};
@@ -33,7 +33,7 @@ impl SlotReports for MemberReports {
 async fn request_seal(context: &NodeContext, request: SealRequest) -> Option<VerifiedEnd> {
     let view = context.cluster.get_view();
     let home = view.choose_home(&request.stream.to_string())?;
-    if home == context.get_local() || view.write_version < RELEASE_0_4_WRITE_VERSION {
+    if home == context.get_local() {
         return None;
     }
     context.call_peer(home, &Message::SealStream(request), &[]).await.ok()?.0

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use lantern_api::{RELEASE_0_4_WRITE_VERSION, TenantName};
+use lantern_api::TenantName;
 use lantern_cache::{ObjectHandle, StoredObject};
 use lantern_cluster::Assignment;
 use serde::{Deserialize, Serialize};
@@ -95,8 +95,7 @@ impl Placement {
                 self.merge_outputs.lock().insert(tenant.clone(), objects.collect())
             };
             let assignments = view.plan.iterate_host_assignments(host).filter(|(_, assignment)| {
-                view.write_version >= RELEASE_0_4_WRITE_VERSION
-                    && assignment.owner != host
+                assignment.owner != host
                     && (assignment.readers.contains(&host)
                         || assignment.cache_homes.contains(&host))
             });

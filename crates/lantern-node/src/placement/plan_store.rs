@@ -38,7 +38,7 @@ pub(super) async fn run_plan_uploads(context: Arc<NodeContext>) {
 /// Either plan of two racing planners will do, so the outcome of the swap is ignored.
 async fn store_plan(context: &NodeContext, plan: &Plan) -> Result<(), BucketError> {
     let bucket = context.cache.get_bucket();
-    let bytes = plan.encode(context.runtime.random_u64(), context.cluster.get_write_version());
+    let bytes = plan.encode(context.runtime.random_u64());
     let stored = bucket.get(PLAN_KEY, Priority::Checkpoint).await?;
     let etag = stored.as_ref().map(|object| &object.etag);
     bucket.compare_and_swap(PLAN_KEY, etag, bytes.into(), Priority::Checkpoint).await.map(drop)

@@ -7,7 +7,6 @@ use std::{
 };
 
 use futures::future::join_all;
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_cluster::{
     ChangeReason, ClusterView, CpuUsage, Health, LARGE_OBJECT_DIVISOR, NodeId, NodeLoad, Peer,
     Plan, PlanUpdate, Planner, RoleChange, TenantLoad, select_sharded_runs,
@@ -110,10 +109,8 @@ impl Placement {
         self.context.cluster.set_plan(plan.clone());
         let local = self.context.get_local();
         receivers.retain(|(peer, checksum)| *peer != local && *checksum != plan.get_checksum());
-        // If the write version rises before a call, its receiver ignores the update.
-        let encoding = Encoding::from_write_version(self.context.cluster.get_write_version());
         let encode_update =
-            |base: &Plan| encoding.encode_value(&[], &plan.create_update(base), &[]);
+            |base: &Plan| Encoding::Tagged.encode_value(&[], &plan.create_update(base), &[]);
         let (changes, complete_plan) = (OnceLock::new(), OnceLock::new());
         let message = Message::UpdatePlan { planner: local.id };
         let calls = receivers.iter().map(|(peer, checksum)| {
@@ -142,10 +139,10 @@ impl Placement {
     }
 
     /// Adopts the [`PlanUpdate`] in `body`, if `planner` is the planning node in this node's view.
-    pub fn update_plan(self: &Arc<Self>, planner: NodeId, encoding: Encoding, body: &[u8]) {
+    pub fn update_plan(self: &Arc<Self>, planner: NodeId, body: &[u8]) {
         let view = self.context.cluster.get_view();
         if view.choose_planner().is_some_and(|peer| peer.id == planner)
-            && let Ok(update) = encoding.decode_value::<PlanUpdate>(body)
+            && let Ok(update) = Encoding::Tagged.decode_value::<PlanUpdate>(body)
             && let Some(plan) = view.plan.apply_update(update)
         {
             self.context.cluster.set_plan(Arc::new(plan));
@@ -196,7 +193,7 @@ impl Placement {
             false => BTreeMap::new(),
         };
         let has_queries = self.needs_cache(open, view);
-        let sharded_runs = match has_queries && view.write_version >= RELEASE_0_4_WRITE_VERSION {
+        let sharded_runs = match has_queries {
             true => select_sharded_runs(
                 index_bytes,
                 self.context.cache.get_capacity(),

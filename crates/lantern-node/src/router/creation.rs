@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
     ApiError, COPY_PIN_PREFIX, CopyRequest, Epoch, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, RELEASE_0_4_WRITE_VERSION, RestoreRequest, Schema, TenantName,
-    TenantOperation,
+    PositionResponse, RestoreRequest, Schema, TenantName, TenantOperation,
 };
 use lantern_history::{encode_copied_state, run_with_reminders};
 use lantern_log::{Manifest, ManifestState, StoredManifest, check_copy_source, check_loss_record};
@@ -143,9 +142,7 @@ impl Router {
             // A later tenant of that name does not know whether `resolve` has aborted this copy.
             marker.conditions.incarnation = Some(source.manifest.incarnation);
             let creation = self.copy_source(source, copy, tombstone).await?;
-            if context.get_write_version() >= RELEASE_0_4_WRITE_VERSION {
-                self.call_source(marker).await?;
-            }
+            self.call_source(marker).await?;
             Ok(CreationPlan::Create(creation))
         };
         let renew_pin = async {

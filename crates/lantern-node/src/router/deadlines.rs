@@ -17,7 +17,6 @@
 
 use std::time::Duration;
 
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_cluster::Peer;
 use lantern_runtime::Timestamp;
 
@@ -83,7 +82,7 @@ impl Router {
     }
 
     /// Converts the deadline in `routing` to the clock of `target`. `None` means that this node does not
-    /// know that clock yet, and must not send the write. Messages of write version 4 have no deadline.
+    /// know that clock yet, and must not send the write.
     pub(super) fn convert_write_deadline(
         &self,
         routing: RoutingContext,
@@ -91,12 +90,12 @@ impl Router {
     ) -> Option<RoutingContext> {
         let cluster = &self.context.cluster;
         let write_deadline = match routing.get_write_deadline() {
-            Some(deadline) if cluster.get_write_version() >= RELEASE_0_4_WRITE_VERSION => {
+            Some(deadline) => {
                 let now = self.context.runtime.read_timestamp();
                 let time = now.monotonic_time + now.measure_time_until(deadline);
                 Some(cluster.convert_to_peer_time(target.id, time)?)
             }
-            _ => None,
+            None => None,
         };
         let deadline_clock = write_deadline.map(|_| target.id);
         Some(RoutingContext { write_deadline, deadline_clock, ..routing })

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lantern_api::{ApiError, ErrorCode, RELEASE_0_4_WRITE_VERSION, TenantName};
+use lantern_api::{ApiError, ErrorCode, TenantName};
 use lantern_cluster::{Cluster, NodeId, Peer};
 use lantern_query::{PhaseForm, PhaseMessage, RemoteSearcher, Shard};
 use lantern_run::RunReference;
@@ -51,8 +51,7 @@ impl ShardRouter for PlanRouter {
 
     fn find_holder_cache_bytes(&self) -> Option<u64> {
         let (view, client) = (self.cluster.get_view(), self.client.upgrade()?);
-        (view.members.len() > 1 && view.write_version >= RELEASE_0_4_WRITE_VERSION)
-            .then(|| client.context.cache.get_capacity())
+        (view.members.len() > 1).then(|| client.context.cache.get_capacity())
     }
 
     fn divide_snapshot(

@@ -8,7 +8,7 @@ use lantern_api::{
 };
 use lantern_bucket::FaultProfile;
 use lantern_log::{
-    format::{decode_manifest, encode_tagged_manifest},
+    format::{decode_manifest, encode_manifest},
     get_manifest_key,
 };
 use lantern_node::Layout;
@@ -115,7 +115,7 @@ impl LossScenario {
         let key = get_manifest_key(&name);
         let mut manifest = decode_manifest(&name, &store.inspect_object(&key).unwrap()).unwrap();
         manifest.recovered_ends.clear();
-        store.overwrite_object(&key, Some(encode_tagged_manifest(&manifest)));
+        store.overwrite_object(&key, Some(encode_manifest(&manifest)));
     }
 
     /// Deletes the loss record `key`, and waits until the nodes have forgotten its error.

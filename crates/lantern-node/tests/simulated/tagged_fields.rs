@@ -1,12 +1,13 @@
-//! A node accepts the fields that a later release adds within write version 5, and refuses that
+//! A node accepts the fields that a later release adds within a write version, and refuses that
 //! release's new messages clearly.
 
 use bytes::Bytes;
 use lantern_api::TenantOperation::Describe;
 use lantern_cluster::{Channel, Envelope, MEMBER_LIST_KEY, VersionRange};
 use lantern_encoding::Encoding;
-use lantern_log::format::{decode_manifest, encode_tagged_manifest};
+use lantern_log::format::{decode_manifest, encode_manifest};
 use lantern_node::Layout;
+use lantern_tenant::CheckpointState;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, create_options, get_address, sleep_seconds};
@@ -59,12 +60,13 @@ async fn rewrite_of_the_member_list_drops_unknown_fields_and_keeps_the_members()
     assert_eq!((list.get("later_field"), &list["evicted_nodes"]), (None, &json!([])));
 }
 
-/// Returns the format versions of the member list, and of the manifest and the state of "lab".
-fn read_format_versions(cluster: &TestCluster) -> [u8; 3] {
+/// Returns the format versions of the member list, and of the manifest, the state and the snapshot of "lab".
+fn read_format_versions(cluster: &TestCluster) -> [u8; 4] {
     let [list, object] =
         [MEMBER_LIST_KEY, MANIFEST_KEY].map(|key| cluster.store.inspect_object(key).unwrap());
     let manifest = decode_manifest(&"lab".parse().unwrap(), &object).unwrap();
-    [list[4], object[4], manifest.checkpoint_state[0]]
+    let state = CheckpointState::decode(&manifest.checkpoint_state).unwrap();
+    [list[4], object[4], manifest.checkpoint_state[0], state.snapshot[0]]
 }
 
 async fn commit_and_restart(cluster: &mut TestCluster, row_id: &str) {
@@ -74,20 +76,19 @@ async fn commit_and_restart(cluster: &mut TestCluster, row_id: &str) {
 }
 
 #[lantern_virtual_time::test]
-async fn objects_are_tagged_only_after_the_write_version_has_risen_to_5() {
+async fn snapshot_has_version_6_only_after_the_write_version_has_risen() {
     let mut options = create_options(Layout::Shared);
-    options.cluster.versions.max = 4;
+    options.cluster.versions.max = 5;
     let mut cluster = TestCluster::start(1, options).await;
     cluster.options.cluster.versions = VersionRange::CURRENT;
     cluster.create_tenant(0, "lab").await;
     commit_and_restart(&mut cluster, "a").await;
     commit_and_restart(&mut cluster, "b").await;
-    assert_eq!(read_format_versions(&cluster)[..2], [2, 2]);
-    assert!(read_format_versions(&cluster)[2] <= 3);
+    assert_eq!(read_format_versions(&cluster), [3, 5, 4, 5]);
 
     sleep_seconds(610).await;
     commit_and_restart(&mut cluster, "c").await;
-    assert_eq!(read_format_versions(&cluster), [3, 5, 4]);
+    assert_eq!(read_format_versions(&cluster), [3, 5, 4, 6]);
     assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["row_count"], 3);
 }
 
@@ -104,7 +105,7 @@ async fn tenant_opens_with_an_unknown_field_in_its_checkpoint_state() {
     state[1] += 1;
     manifest.checkpoint_state =
         Encoding::Tagged.encode_value(&state, &json!({"a": [1]}), &[]).into();
-    cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_tagged_manifest(&manifest)));
+    cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_manifest(&manifest)));
 
     cluster.start_nodes([0]).await;
     assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["row_count"], 1);

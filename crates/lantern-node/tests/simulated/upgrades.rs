@@ -11,6 +11,7 @@ use lantern_log::{
 };
 use lantern_node::{Layout, MemoryNetwork, Node, NodeOptions};
 use lantern_runtime::SimulatedProcess;
+use lantern_tenant::CheckpointState;
 use serde_json::json;
 
 use crate::{
@@ -66,65 +67,65 @@ async fn new_database_starts_at_the_highest_version() {
 
 #[lantern_virtual_time::test]
 async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
-    let mut cluster = TestCluster::start(3, create_options_of_version(4)).await;
+    let mut cluster = TestCluster::start(3, create_options_of_version(5)).await;
     let traffic = Traffic::start(&cluster, 4).await;
-    restart_node(&mut cluster, 0, [4, 5]).await;
-    restart_node(&mut cluster, 1, [4, 5]).await;
-    sleep_seconds(610).await;
-    assert_eq!(get_versions(&cluster).await, (4, vec![5, 5, 4]));
-
-    restart_node(&mut cluster, 2, [4, 5]).await;
-    sleep_seconds(60).await;
-    restart_node(&mut cluster, 2, [4, 4]).await;
-    restart_node(&mut cluster, 2, [4, 5]).await;
-    sleep_seconds(590).await;
-    assert_eq!(get_versions(&cluster).await, (4, vec![5, 5, 5]));
-    sleep_seconds(20).await;
-    assert_eq!(get_versions(&cluster).await, (5, vec![5, 5, 5]));
-    let error = get_start_error(&cluster, [4, 4]).await;
-    assert!(error.contains("protocol version 5, which needs a newer Lantern"), "{error}");
-
+    restart_node(&mut cluster, 0, [5, 6]).await;
     restart_node(&mut cluster, 1, [5, 6]).await;
-    assert_eq!(get_versions(&cluster).await, (5, vec![5, 6, 5]));
+    sleep_seconds(610).await;
+    assert_eq!(get_versions(&cluster).await, (5, vec![6, 6, 5]));
+
+    restart_node(&mut cluster, 2, [5, 6]).await;
+    sleep_seconds(60).await;
+    restart_node(&mut cluster, 2, [5, 5]).await;
+    restart_node(&mut cluster, 2, [5, 6]).await;
+    sleep_seconds(590).await;
+    assert_eq!(get_versions(&cluster).await, (5, vec![6, 6, 6]));
+    sleep_seconds(20).await;
+    assert_eq!(get_versions(&cluster).await, (6, vec![6, 6, 6]));
+    let error = get_start_error(&cluster, [5, 5]).await;
+    assert!(error.contains("protocol version 6, which needs a newer Lantern"), "{error}");
+
+    restart_node(&mut cluster, 1, [6, 7]).await;
+    assert_eq!(get_versions(&cluster).await, (6, vec![6, 7, 6]));
     finish_traffic(&cluster, traffic).await.assert_no_errors(2.0);
 }
 
 #[lantern_virtual_time::test]
 async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
-    // With a highest version of 4, the nodes run the previous release, but still at write version 3.
-    for max in [3, 4] {
-        let mut cluster = TestCluster::start(2, create_options_of_version(3)).await;
+    // With a highest version of 5, the nodes run the previous release, but still at write version 4.
+    for max in [4, 5] {
+        let mut cluster = TestCluster::start(2, create_options_of_version(4)).await;
         let traffic = Traffic::start(&cluster, 12).await;
         for index in 0..2 {
-            restart_node(&mut cluster, index, [2, max]).await;
+            restart_node(&mut cluster, index, [3, max]).await;
         }
         let list = cluster.store.inspect_object(MEMBER_LIST_KEY);
-        let error = get_start_error(&cluster, [4, 5]).await;
+        let error = get_start_error(&cluster, [5, 6]).await;
         assert!(
-            error.contains("running at write version 3, and this Lantern supports 4 to 5"),
+            error.contains("running at write version 4, and this Lantern supports 5 to 6"),
             "{error}"
         );
         assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY), list);
-        assert_eq!(get_versions(&cluster).await, (3, vec![max, max]));
+        assert_eq!(get_versions(&cluster).await, (4, vec![max, max]));
 
         (0..2).for_each(|index| cluster.kill_node(index));
-        cluster.options.cluster.versions = VersionRange { min: 4, max: 5 };
+        cluster.options.cluster.versions = VersionRange { min: 5, max: 6 };
         cluster.start_nodes(0..2).await;
-        assert_eq!(get_versions(&cluster).await, (4, vec![5, 5]));
+        assert_eq!(get_versions(&cluster).await, (5, vec![6, 6]));
         finish_traffic(&cluster, traffic).await;
     }
 }
 
 #[lantern_virtual_time::test]
 async fn node_evicts_no_running_member_of_an_older_release_that_it_cannot_reach() {
-    let mut cluster = TestCluster::start(2, create_options_of_version(3)).await;
+    let mut cluster = TestCluster::start(2, create_options_of_version(4)).await;
     let traffic = Traffic::start(&cluster, 12).await;
     let network = std::mem::replace(&mut cluster.network, MemoryNetwork::new(1));
-    let error = get_start_error(&cluster, [4, 5]).await;
-    assert!(error.contains("running at write version 3"), "{error}");
+    let error = get_start_error(&cluster, [5, 6]).await;
+    assert!(error.contains("running at write version 4"), "{error}");
     cluster.network = network;
     sleep_seconds(10).await;
-    assert_eq!(get_versions(&cluster).await, (3, vec![3, 3]));
+    assert_eq!(get_versions(&cluster).await, (4, vec![4, 4]));
     let summary = finish_traffic(&cluster, traffic).await;
     summary.assert_no_moves();
     summary.assert_no_errors(1.0);
@@ -132,7 +133,7 @@ async fn node_evicts_no_running_member_of_an_older_release_that_it_cannot_reach(
 
 #[lantern_virtual_time::test]
 async fn paused_node_of_an_older_release_refuses_requests_after_it_resumes() {
-    let mut cluster = TestCluster::start(1, create_options_of_version(3)).await;
+    let mut cluster = TestCluster::start(1, create_options_of_version(4)).await;
     cluster.create_tenant(0, "lab").await;
     cluster.get_node(0).process.pause();
     cluster.options.cluster.versions = VersionRange::CURRENT;
@@ -147,10 +148,10 @@ async fn paused_node_of_an_older_release_refuses_requests_after_it_resumes() {
 
 #[lantern_virtual_time::test]
 async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_nothing() {
-    let mut cluster = TestCluster::start(3, create_options_of_version(4)).await;
+    let mut cluster = TestCluster::start(3, create_options_of_version(5)).await;
     cluster.create_tenant(0, "lab").await;
-    restart_node(&mut cluster, 0, [4, 5]).await;
-    restart_node(&mut cluster, 1, [4, 5]).await;
+    restart_node(&mut cluster, 0, [5, 6]).await;
+    restart_node(&mut cluster, 1, [5, 6]).await;
     cluster.get_node(2).process.pause();
     sleep_seconds(620).await;
     let list = cluster.store.inspect_object(MEMBER_LIST_KEY);
@@ -159,7 +160,7 @@ async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_not
     assert!(!cluster.get_node(2).node.is_ready());
     assert_eq!(cluster.commit_row(2, "lab", "row").await.body["error"]["code"], "unavailable");
     assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY), list);
-    assert_eq!(get_versions(&cluster).await, (5, vec![5, 5]));
+    assert_eq!(get_versions(&cluster).await, (6, vec![6, 6]));
 }
 
 #[lantern_virtual_time::test]
@@ -168,28 +169,22 @@ async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
     store_member_list(&cluster, 4, &[]);
     sleep_seconds(3).await;
     assert!(!cluster.get_node(0).node.is_ready());
-    let error = get_start_error(&cluster, [4, 4]).await;
+    let error = get_start_error(&cluster, [5, 5]).await;
     assert!(error.contains("member list format 4 needs a newer Lantern"), "{error}");
 }
 
 #[lantern_virtual_time::test]
 async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
-    let cluster = TestCluster::start(1, create_options_of_version(4)).await;
+    let cluster = TestCluster::start(1, create_options_of_version(5)).await;
     let transport = cluster.network.get_transport("other");
     // The first two are the start of a probe of 0.1, and its request for a status.
-    for message in [
-        &[0, 7, 1][..],
-        &[1, 3],
-        &[2, 1, 3],
-        &[3, 1, 3],
-        &[5, 1, 3],
-        &[4, 9],
-        &[4, 0, 99],
-        &[4, 1, 99],
-        &[],
-    ] {
+    for message in [&[0, 7, 1][..], &[1, 3], &[2, 1, 3], &[4, 1, 3], &[6, 1, 3], &[5, 9], &[]] {
         let reply = transport.send(&get_address(0), Bytes::copy_from_slice(message)).await;
-        assert_eq!(reply.unwrap()[..], [0xff, 4, 4], "{message:?}");
+        assert_eq!(reply.unwrap()[..], [0xff, 5, 5], "{message:?}");
+    }
+    for message in [&[5, 0, 99], &[5, 1, 99]] {
+        let reply = transport.send(&get_address(0), Bytes::copy_from_slice(message)).await;
+        assert_eq!(reply.unwrap()[..], *b"\xff\x05\x05the header is truncated", "{message:?}");
     }
 }
 
@@ -207,19 +202,19 @@ async fn member_of_version_1_is_evicted_only_after_it_has_stopped() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     let old_process = start_member_of_version_1(&cluster);
     let read_list = || cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap();
-    let error = get_start_error(&cluster, [4, 5]).await;
+    let error = get_start_error(&cluster, [5, 6]).await;
     assert!(error.contains("the node old is running at write version 1"), "{error}");
     assert!(read_list().starts_with(b"LNML\x01"));
 
     old_process.kill();
     cluster.start_nodes(0..3).await;
-    assert!(read_list().starts_with(b"LNML\x02"));
-    assert_eq!(get_versions(&cluster).await, (4, vec![VersionRange::CURRENT.max; 3]));
+    assert!(read_list().starts_with(b"LNML\x03"));
+    assert_eq!(get_versions(&cluster).await, (5, vec![VersionRange::CURRENT.max; 3]));
 
     // After the list was lost, an old node can write its own again. Running nodes ignore that one.
     store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old"));
     cluster.create_tenant(0, "lab").await;
-    assert!(read_list().starts_with(b"LNML\x02"));
+    assert!(read_list().starts_with(b"LNML\x03"));
     cluster.assert_settled().await;
 }
 
@@ -239,29 +234,29 @@ async fn member_of_version_1_that_resumes_disturbs_no_tenant() {
     }
     for _ in 0..70 {
         sleep_seconds(1).await;
-        assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4], 2);
+        assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4], 3);
     }
     let summary = finish_traffic(&cluster, traffic).await;
     summary.assert_no_moves();
     summary.assert_no_errors(1.0);
 }
 
-/// The highest version of each stored format that every node of protocol version 4 reads. A later
-/// version may be written only once [`lantern_cluster::Cluster::get_write_version`] is above 4.
-const FORMATS_OF_WRITE_VERSION_4: [(&str, u8); 13] = [
+/// The highest version of each stored format that every node of protocol version 5 reads. A later
+/// version may be written only once [`lantern_cluster::Cluster::get_write_version`] is above 5.
+const FORMATS_OF_WRITE_VERSION_5: [(&str, u8); 13] = [
     ("LHST", 1),
     ("LMRK", 2),
     ("LNBL", 1),
-    ("LNMF", 2),
-    ("LNML", 2),
+    ("LNMF", 5),
+    ("LNML", 3),
     ("LNPK", 1),
     ("LNSG", 1),
     ("LNSL", 1),
     ("LNTR", 1),
     ("LRUN", 2),
-    ("checkpoint state", 3),
-    ("log record", 7),
-    ("snapshot state", 4),
+    ("checkpoint state", 4),
+    ("log record", 8),
+    ("snapshot state", 5),
 ];
 
 /// Returns the magic and the version of an object, and the versions of the formats inside it.
@@ -269,9 +264,11 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
     let mut versions = vec![(String::from_utf8_lossy(&object[..4]).into(), object[4])];
     if let Some(tenant) = parse_manifest_key(key) {
         let state = decode_manifest(&tenant, object).unwrap().checkpoint_state;
-        let (version, snapshot): (u8, &[u8]) = postcard::from_bytes(&state).unwrap();
-        versions
-            .extend([("checkpoint state".into(), version), ("snapshot state".into(), snapshot[0])]);
+        let snapshot = CheckpointState::decode(&state).unwrap().snapshot;
+        versions.extend([
+            ("checkpoint state".into(), state[0]),
+            ("snapshot state".into(), snapshot[0]),
+        ]);
     }
     if let Some(slot) = parse_slot_key(key) {
         let stream = key.split('/').nth(1).unwrap().parse().unwrap();
@@ -280,8 +277,12 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
                 segment.iterate_batches().flat_map(|batch| batch.decode_records().unwrap())
             {
                 if let StoredRecord::Inline(record) = record {
-                    // Type 4 is a timestamp of 8 bytes, and then another record.
-                    let inner_type = if record[0] == 4 { record[9] } else { 0 };
+                    // A timestamp of 8 bytes precedes the inner record; in type 7, so do two arrays.
+                    let inner_type = match record[0] {
+                        4 => record[9],
+                        7 => record[9..].strip_prefix(b"\x02[]\x02[]").map_or(0, |rest| rest[0]),
+                        _ => 0,
+                    };
                     versions.push(("log record".into(), record[0].max(inner_type)));
                 }
             }
@@ -291,8 +292,8 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
 }
 
 #[lantern_virtual_time::test]
-async fn no_newer_format_is_stored_while_the_write_version_is_4() {
-    let mut options = create_options_of_version(4);
+async fn no_newer_format_is_stored_while_the_write_version_is_5() {
+    let mut options = create_options_of_version(5);
     options.log.pack_slot_count = 2;
     options.tenant.min_bulk_patch_row_count = 1;
     options.tenant.default_retention = std::time::Duration::from_secs(3600);
@@ -336,6 +337,6 @@ async fn no_newer_format_is_stored_while_the_write_version_is_4() {
     record_versions();
     assert_eq!(
         max_versions,
-        FORMATS_OF_WRITE_VERSION_4.map(|(format, version)| (format.into(), version)).into()
+        FORMATS_OF_WRITE_VERSION_5.map(|(format, version)| (format.into(), version)).into()
     );
 }

@@ -2,7 +2,6 @@
 
 use futures::future::join_all;
 use lantern_api::TenantOperation::{Describe, Query};
-use lantern_cluster::VersionRange;
 use lantern_node::{Layout, NodeOptions};
 use serde_json::json;
 
@@ -23,15 +22,9 @@ async fn list_zones(cluster: &TestCluster) -> Vec<String> {
 }
 
 #[lantern_virtual_time::test]
-async fn zones_appear_at_write_version_5_and_survive_an_eviction() {
-    let mut options = create_options(Layout::Shared);
-    options.cluster.versions.max = 4;
-    let mut cluster = TestCluster::start(1, options).await;
-    cluster.drain_and_stop_node(0).await;
-    cluster.options.cluster.versions = VersionRange::CURRENT;
+async fn zones_survive_an_eviction() {
+    let mut cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     start_nodes_in_zones(&mut cluster, 3).await;
-    assert_eq!(list_zones(&cluster).await, [""; 3]);
-    sleep_seconds(610).await;
     assert_eq!(list_zones(&cluster).await, ZONES);
 
     cluster.get_node(2).process.pause();

@@ -14,7 +14,6 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
@@ -66,7 +65,7 @@ impl<'a> FilePlan<'a> {
     ) -> Result<Self, RunError> {
         let mut plan = Self::default();
         plan.inputs.resize_with(context.inputs.len(), || None);
-        if context.is_in_memory || options.write_version < RELEASE_0_4_WRITE_VERSION {
+        if context.is_in_memory {
             return Ok(plan);
         }
         let (mut candidates, mut copied_bytes) = (Vec::new(), 0);

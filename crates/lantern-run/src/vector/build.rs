@@ -70,7 +70,7 @@ impl<'a> IndexBuilder<'a> {
             encoder: ListEncoder::new(quantizer),
             lists: vec![Vec::new(); quantizer.get_list_count()],
             row_map: RowMapBuilder::new(plan.rows.len(), quantizer.get_list_count()),
-            page_code_count: select_page_code_count(quantizer, vector_count, context.write_version),
+            page_code_count: select_page_code_count(quantizer, vector_count),
             field_count,
         }
     }

@@ -22,15 +22,8 @@ const MAX_PAGE_BYTES: Threshold = Threshold::new(8 << 10, 1..=256);
 /// The low bits of a code address are the index of the code in its page.
 const CODE_INDEX_BITS: u32 = CHUNK_VECTOR_COUNT.ilog2();
 
-/// Returns the number of fine codes in a page of a new run. Before write version 5, a chunk has one page.
-pub(super) fn select_page_code_count(
-    quantizer: &Quantizer,
-    vector_count: usize,
-    write_version: u8,
-) -> usize {
-    if write_version < lantern_api::RELEASE_0_4_WRITE_VERSION {
-        return CHUNK_VECTOR_COUNT;
-    }
+/// Returns the number of fine codes in a page of a new run.
+pub(super) fn select_page_code_count(quantizer: &Quantizer, vector_count: usize) -> usize {
     let code_bytes = quantizer.get_fine_code_bytes();
     let page_bytes = MAX_PAGE_BYTES.get_limit_for(vector_count * code_bytes);
     (page_bytes.saturating_sub(BLOCK_OVERHEAD_BYTES as usize) / code_bytes)
@@ -207,17 +200,15 @@ impl ChunkDirectory {
 
 #[cfg(test)]
 mod tests {
-    use lantern_api::{Metric, RELEASE_0_4_WRITE_VERSION};
+    use lantern_api::Metric;
 
     use super::*;
 
     #[test]
-    fn chunk_is_divided_into_pages_only_from_write_version_5() {
+    fn chunk_is_divided_into_pages_by_the_code_size() {
         for (dimension_count, expected) in [(3, 227), (768, 21), (8192, 1)] {
             let quantizer = Quantizer::for_row_codes(Metric::Cosine, dimension_count);
-            let select_count = |version| select_page_code_count(&quantizer, 1000, version);
-            assert_eq!(select_count(RELEASE_0_4_WRITE_VERSION - 1), CHUNK_VECTOR_COUNT);
-            assert_eq!(select_count(RELEASE_0_4_WRITE_VERSION), expected);
+            assert_eq!(select_page_code_count(&quantizer, 1000), expected);
         }
     }
 }

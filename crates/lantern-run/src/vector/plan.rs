@@ -12,7 +12,6 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_index::vector::{NormBounds, Quantizer, Trainer, select_sample_indexes};
 use lantern_scheduler::yield_if_due;
 
@@ -86,7 +85,6 @@ async fn inherit_quantizer(
     let context = inputs.context;
     // The vectors of a pending field are JSON, which a patch can change without its codes.
     if options.max_dead_file_fraction.is_none()
-        || options.write_version < RELEASE_0_4_WRITE_VERSION
         || context.schema.vectors.get(inputs.name) != Some(inputs.field)
     {
         return Ok(None);

@@ -1,4 +1,4 @@
-//! The frames of a message stream. They are used from write version 5.
+//! The frames of a message stream.
 //!
 //! ```text
 //! frame = kind:u8 id:u64le argument:u64le length:u32le payload

@@ -1,33 +1,16 @@
-//! Format versions 1 to 4 of the snapshot state, which are positional. Write versions 1 to 4 use them.
+//! Decodes format versions 1 to 4 of the snapshot state, which are positional.
 //!
 //! From version 2, the logical size of each run follows the state. If any run has an overlay, the
 //! overlay size of each run follows those.
 
 use std::sync::Arc;
 
-use lantern_encoding::{Encoding, MalformedValue};
+use lantern_encoding::MalformedValue;
 use lantern_run::{
     LogicalSize, OverlaySize, PartSummary, RunReference, RunReferenceV1, TenantSchemaV1,
 };
 
 use super::{StoredRun, StoredState};
-
-/// Versions 2 to 4 have one layout. The result has the lowest one whose readers decode its schema.
-pub(super) fn encode_state(state: &StoredState) -> Vec<u8> {
-    let version = match state.schema.has_extended_encoding() {
-        _ if state.schema.has_analyzer_4() => 4,
-        true => 3,
-        false => 2,
-    };
-    let logical_sizes =
-        Vec::from_iter(state.runs.iter().map(|run| run.reference.summary.logical_size));
-    let overlay_sizes = Vec::from_iter(state.runs.iter().map(|run| run.overlay_size));
-    let suffix = match overlay_sizes.iter().any(|size| size.row_count > 0) {
-        true => Encoding::Positional.encode_value(&[], &overlay_sizes, &[]),
-        false => Vec::new(),
-    };
-    Encoding::Positional.encode_value(&[version], &(state, logical_sizes), &suffix)
-}
 
 /// Decodes version 2, 3 or 4.
 pub(super) fn decode_state_v2(encoded: &[u8]) -> Result<StoredState, MalformedValue> {
@@ -88,16 +71,14 @@ fn estimate_logical_size(summary: &PartSummary) -> LogicalSize {
 
 #[cfg(test)]
 mod tests {
-    use lantern_encoding::samples::check_samples_with;
+    use lantern_encoding::samples::check_stored_samples;
 
     use super::*;
 
     #[test]
     fn released_encodings_are_unchanged() {
-        check_samples_with(include_str!("encoding_samples.json"), "StoredState", |state| {
-            let bytes = encode_state(state);
-            assert_eq!(encode_state(&decode_state_v2(&bytes[1..]).unwrap()), bytes);
-            bytes
+        check_stored_samples(include_str!("encoding_samples.json"), "StoredState", |bytes| {
+            decode_state_v2(&bytes[1..]).unwrap()
         });
     }
 }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_api::Position;
+use lantern_api::RELEASE_0_5_WRITE_VERSION;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use lantern_cache::{Cache, CacheOptions};
 use lantern_run::{
     BuildOptions, Destination, Direction, Edge, EdgeScan, RequestRecord, Row, RowVectors, RunStore,
 };
 use lantern_runtime::Runtime;
-use lantern_snapshot::{Change, Effect, Encoding, PartId, Snapshot};
+use lantern_snapshot::{Change, Effect, PartId, Snapshot};
 
 pub struct Fixture {
     pub bucket: MemoryBucket,
@@ -59,25 +60,27 @@ impl Fixture {
         parts.retain(|part| part.kind != lantern_snapshot::PartKind::Stored);
         let part_ids: Vec<PartId> = parts.iter().map(|part| part.id).collect();
         let merge = snapshot.merge_parts(&part_ids, &self.create_build_options(0)).await.unwrap();
-        self.encode_state(&snapshot.replace_parts(&merge).unwrap(), Encoding::Tagged).await
+        self.encode_state(&snapshot.replace_parts(&merge).unwrap()).await
     }
 
     /// Returns the checkpoint state of `snapshot`, whose parts must all be stored.
-    pub async fn encode_state(&self, snapshot: &Snapshot, encoding: Encoding) -> Bytes {
+    pub async fn encode_state(&self, snapshot: &Snapshot) -> Bytes {
         let key = self.create_key();
-        let state =
-            snapshot.encode_state(&key, None, encoding, Priority::Checkpoint).await.unwrap();
+        let state = snapshot
+            .encode_state(&key, None, RELEASE_0_5_WRITE_VERSION, Priority::Checkpoint)
+            .await
+            .unwrap();
         assert!(state.object_keys.iter().all(|key| self.bucket.inspect_object(key).is_some()));
         state.bytes
     }
 
-    /// Checkpoints `snapshot` and opens the result on an empty cache. The state passes through both encodings.
+    /// Checkpoints `snapshot` and opens the result on an empty cache. The state is encoded twice.
     pub async fn reopen(&self, snapshot: &Snapshot) -> Snapshot {
         let open_state = |state: Bytes| {
             Snapshot::open(self.create_store(), snapshot.get_position(), &state).unwrap()
         };
-        let tagged = open_state(self.checkpoint(snapshot).await);
-        open_state(self.encode_state(&tagged, Encoding::Positional).await)
+        let reopened = open_state(self.checkpoint(snapshot).await);
+        open_state(self.encode_state(&reopened).await)
     }
 }
 

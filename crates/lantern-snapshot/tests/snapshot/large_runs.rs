@@ -1,8 +1,9 @@
 //! What operations read from runs that are too large to be downloaded whole.
 
+use lantern_api::RELEASE_0_5_WRITE_VERSION;
 use lantern_bucket::Priority;
 use lantern_run::{Direction, EdgeScan};
-use lantern_snapshot::{BaseOptions, Effect, Encoding, MarksBase, Snapshot, list_state_objects};
+use lantern_snapshot::{BaseOptions, Effect, MarksBase, Snapshot, list_state_objects};
 
 use crate::fixture::{
     Fixture, commit, count_downloads, create_scan, delete_edges, list_part_ids, put_edge, put_row,
@@ -71,12 +72,11 @@ async fn large_marks_are_stored_apart_and_read_on_first_use() {
         opened
     };
     let tagged = open_state(&state);
-    let positional_state =
-        fixture.encode_state(&tagged, lantern_snapshot::Encoding::Positional).await;
-    let positional = open_state(&positional_state);
+    let second_state = fixture.encode_state(&tagged).await;
+    let reopened = open_state(&second_state);
 
     let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
-    for snapshot in [tagged.clone(), positional, fixture.compact(&tagged, 0).await] {
+    for snapshot in [tagged.clone(), reopened, fixture.compact(&tagged, 0).await] {
         let locations = snapshot.locate_rows(&ids).await.unwrap();
         assert!(locations.iter().enumerate().all(|(index, row)| row.is_some() == (index % 3 != 0)));
         assert_eq!(count_edges(&snapshot, Direction::Incoming, "").await, 200_000);
@@ -95,8 +95,12 @@ async fn successive_checkpoints_store_deltas_of_large_marks() {
     let encode_state = async |snapshot: &Snapshot, previous: Option<MarksBase>| {
         let (key, options) =
             (fixture.create_key(), BaseOptions { previous, new_key: fixture.create_key() });
-        let state =
-            snapshot.encode_state(&key, Some(options), Encoding::Tagged, Priority::Checkpoint);
+        let state = snapshot.encode_state(
+            &key,
+            Some(options),
+            RELEASE_0_5_WRITE_VERSION,
+            Priority::Checkpoint,
+        );
         state.await.unwrap()
     };
     let (mut base, mut base_keys, mut uploaded_bytes) = (None, Vec::new(), 0);

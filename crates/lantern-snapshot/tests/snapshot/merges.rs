@@ -6,7 +6,7 @@ use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_run::{BuildOptions, BulkPatch, CompactString, Direction, Row, RowPatch, TenantSchema};
 use lantern_scheduler::{MemoryLedger, MemoryUse, TenantKey};
-use lantern_snapshot::{Effect, Encoding, Snapshot, get_state_encoding};
+use lantern_snapshot::{Effect, Snapshot, get_state_write_version};
 use serde_json::json;
 
 use crate::fixture::{
@@ -68,8 +68,8 @@ async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
 }
 
 #[lantern_virtual_time::test]
-async fn row_files_need_write_version_5_and_survive_a_request_for_the_positional_encoding() {
-    for (write_version, expected_encoding) in [(4, Encoding::Positional), (5, Encoding::Tagged)] {
+async fn state_has_its_row_files_and_its_write_version() {
+    for write_version in [5, 6] {
         let fixture = Fixture::new();
         let fields = json!({"text": "x".repeat(600_000)}).to_string();
         let rows = vec![put_row("a", &fields), put_row("b", &fields)];
@@ -78,11 +78,11 @@ async fn row_files_need_write_version_5_and_survive_a_request_for_the_positional
         let merge = snapshot.merge_parts(&list_part_ids(&snapshot), &options).await.unwrap();
         let snapshot = snapshot.replace_parts(&merge).unwrap();
         let state = snapshot
-            .encode_state("marks", None, Encoding::Positional, Priority::Checkpoint)
+            .encode_state("marks", None, write_version, Priority::Checkpoint)
             .await
             .unwrap();
-        assert_eq!(get_state_encoding(&state.bytes), expected_encoding);
-        assert_eq!(state.object_keys.iter().any(|key| key.ends_with(".rows")), write_version == 5);
+        assert_eq!(get_state_write_version(&state.bytes), write_version);
+        assert!(state.object_keys.iter().any(|key| key.ends_with(".rows")));
         let reopened =
             Snapshot::open(fixture.create_store(), snapshot.get_position(), &state.bytes).unwrap();
         let row = reopened.get_rows(&["b"], &[]).await.unwrap().remove(0).unwrap();

@@ -1,12 +1,12 @@
-//! Format versions 1 to 3 of the checkpoint state, which are positional. Write versions 1 to 4 use
-//! them. From version 2, an optional trailer follows the state.
+//! Decodes format versions 1 to 3 of the checkpoint state, which are positional. From version 2,
+//! an optional trailer follows the state.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lantern_api::{Epoch, Position};
-use lantern_encoding::{Encoding, MalformedValue};
-use serde::{Deserialize, Serialize};
+use lantern_encoding::MalformedValue;
+use serde::Deserialize;
 
 use super::{CheckpointState, StateTrailer};
 use crate::{field_changes::FieldChanges, history::Predecessor, pin_records::RecordTimes};
@@ -16,7 +16,7 @@ use crate::{field_changes::FieldChanges, history::Predecessor, pin_records::Reco
 const TRAILER_PADDING: [u8; 32] = [0; 32];
 
 /// The stored layout of a [`StateTrailer`].
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct TrailerV2 {
     predecessors: Vec<Predecessor>,
     age_ms: u64,
@@ -34,39 +34,6 @@ struct TrailerV2 {
     later_incarnations: BTreeMap<usize, Epoch>,
     compaction_position: Option<Position>,
     needs_compaction: bool,
-}
-
-/// Version 3 has the layout of version 2, and marks a state with a history. A history embeds schemas
-/// without a version of their own, which an earlier reader would report as damaged.
-pub(super) fn encode_state(state: &CheckpointState) -> Vec<u8> {
-    let has_history = state.history.is_some() || !state.get_predecessors().is_empty();
-    let version = [if has_history { 3 } else { 2 }];
-    let trailer = state.trailer.clone().map(|trailer| TrailerV2 {
-        history_bytes: state.history.as_ref().map_or(0, |history| history.object_bytes),
-        later_incarnations: (trailer.predecessors.iter().enumerate())
-            .filter_map(|(index, predecessor)| Some((index, predecessor.later_incarnation?)))
-            .collect(),
-        predecessors: trailer.predecessors,
-        age_ms: trailer.age_ms,
-        ended_pin_hashes: trailer.ended_pin_hashes,
-        pin_calls: trailer.pin_calls,
-        field_changes: trailer.field_changes,
-        finished_purge_position: trailer.finished_purge_position,
-        ended_pin_times: trailer.ended_pin_times,
-        pin_call_times: trailer.pin_call_times,
-        sealed_time_ms: trailer.sealed_time_ms,
-        repeatable_pin_calls: trailer.repeatable_pin_calls,
-        compaction_position: trailer.compaction_position,
-        needs_compaction: trailer.needs_compaction,
-    });
-    match state.trailer.as_ref().and_then(|trailer| trailer.inherited_deadline_ms) {
-        None => Encoding::Positional.encode_value(&version, &(state, trailer), &[]),
-        // Earlier readers hide an inherited history only if they find no trailer.
-        deadline_ms => {
-            let fields = (state, None::<()>, deadline_ms, trailer);
-            Encoding::Positional.encode_value(&version, &fields, &[])
-        }
-    }
 }
 
 /// Version 1 has one expiry time for each pinned position, and neither counts nor a history.
@@ -123,16 +90,14 @@ pub(super) fn decode_state_v2(encoded: &[u8]) -> Result<CheckpointState, Malform
 
 #[cfg(test)]
 mod tests {
-    use lantern_encoding::samples::check_samples_with;
+    use lantern_encoding::samples::check_stored_samples;
 
     use super::*;
 
     #[test]
     fn released_encodings_are_unchanged() {
-        check_samples_with(include_str!("encoding_samples.json"), "CheckpointState", |state| {
-            let bytes = encode_state(state);
-            assert_eq!(&CheckpointState::decode(&bytes).unwrap(), state);
-            bytes
+        check_stored_samples(include_str!("encoding_samples.json"), "CheckpointState", |bytes| {
+            CheckpointState::decode(bytes).unwrap()
         });
     }
 }

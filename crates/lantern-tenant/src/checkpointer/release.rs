@@ -62,7 +62,7 @@ impl Checkpointer {
                 collection_reminder = Some(time_ms);
             }
         }
-        let encoded_state = self.encode_state(&state);
+        let encoded_state = state.encode();
         self.log.release(checkpoint.get_position(), encoded_state.clone()).await?;
         if let Some(time_ms) = collection_reminder {
             let (scope, log) = (self.scope.clone(), self.log.clone());

@@ -73,14 +73,14 @@ impl Checkpointer {
         }
         let (store, merge) = (self.scope.get_context().store.clone(), merge.clone());
         let marks_key = create_object_key(&self.scope);
-        let encoding = self.scope.get_context().get_encoding();
+        let write_version = self.scope.get_context().get_write_version();
         let encode = async move {
             let snapshot = Snapshot::open(store, position, &state)?;
             let Some(merge) = snapshot.adopt_merge(&merge).await? else { return Ok(None) };
             let snapshot = snapshot.replace_parts(&merge)?;
             Ok(Some(
                 snapshot
-                    .encode_state(&marks_key, None, encoding, Priority::Checkpoint)
+                    .encode_state(&marks_key, None, write_version, Priority::Checkpoint)
                     .await?
                     .bytes,
             ))

@@ -9,7 +9,6 @@ use lantern_api::TenantName;
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions, finish_block, verify_block};
 use lantern_run::{DecodeError, RunError, strip_object_prefix};
-use lantern_snapshot::{Encoding, get_state_encoding};
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -68,15 +67,13 @@ pub(super) async fn write_value(
     write_object(scope, create_object_key(scope), object).await
 }
 
-/// Stores the `encoded_snapshot` of a root. A tagged snapshot is several times as large as a
-/// positional one with the same runs, so its limit is higher. Otherwise every root would cost a PUT.
+/// Stores the `encoded_snapshot` of a root. It has the name of every field, so its limit is
+/// higher. Otherwise every root would cost a PUT.
 pub(super) async fn write_root_value(
     scope: &TenantScope,
     encoded_snapshot: &Bytes,
 ) -> Result<ValueLocation, RunError> {
-    if get_state_encoding(encoded_snapshot) == Encoding::Tagged
-        && !MAX_INLINE_VALUE_BYTES.is_exceeded_by(encoded_snapshot.len() / TAGGED_ROOT_SIZE_FACTOR)
-    {
+    if !MAX_INLINE_VALUE_BYTES.is_exceeded_by(encoded_snapshot.len() / TAGGED_ROOT_SIZE_FACTOR) {
         return Ok(ValueLocation::new_inline(encoded_snapshot));
     }
     write_value(scope, encoded_snapshot).await

@@ -25,7 +25,7 @@ pub(crate) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> R
         .encode_state(
             &create_object_key(scope),
             None,
-            scope.get_context().get_encoding(),
+            scope.get_context().get_write_version(),
             Priority::Checkpoint,
         )
         .await?

@@ -98,7 +98,6 @@ impl Sequencer {
         if schema.add_fields(additions, &[]).is_ok_and(|new| new == *schema) {
             return Ok((position, Ok(None)));
         }
-        additions.check_write_version(self.scope.get_context().get_write_version())?;
         let (view, _) = self.fork_head().await?;
         let mut used_names = Vec::new();
         for name in additions.vectors.keys().chain(additions.text.keys()) {

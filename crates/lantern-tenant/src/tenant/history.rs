@@ -230,7 +230,7 @@ async fn write_tombstone(engine: &Engine, scope: ErasureScope) -> Result<Positio
             if let Some(history) = &mut state.history {
                 history.schedule_erasure(&engine.scope).await?;
             }
-            state.encode_for_version(context.get_write_version())
+            state.encode()
         }
     };
     let result = engine.log.delete_with_state(state.clone()).await;

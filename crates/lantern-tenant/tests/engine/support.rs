@@ -6,7 +6,6 @@ use bytes::Bytes;
 use lantern_api::*;
 use lantern_bucket::{Connectivity, FaultProfile, MemoryBucket};
 use lantern_cache::{Cache, CacheOptions};
-use lantern_encoding::Encoding;
 use lantern_index::text::AnalyzerVersion;
 use lantern_log::{Log, LogOptions, NodeIdentity};
 use lantern_run::TenantSchema;
@@ -92,11 +91,8 @@ impl Owner {
             TenantSchema::default().add_fields(&parse(json!({"text": text_fields})), &[]).unwrap();
         schema.text.values_mut().for_each(|field| field.analyzer_version = analyzer_version);
         // In a checkpoint state of version 1, the last write position and two empty lists follow.
-        let state = postcard::to_extend(
-            &(encode_empty_state(schema, Encoding::Positional), [0u8; 3]),
-            vec![1],
-        )
-        .unwrap();
+        let state =
+            postcard::to_extend(&(encode_empty_state(schema, 5), [0u8; 3]), vec![1]).unwrap();
         let cache_bytes = CacheOptions::default().memory_limit;
         Self::open(
             &MemoryBucket::new(DELAYED, 1),

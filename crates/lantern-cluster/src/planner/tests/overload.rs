@@ -107,7 +107,7 @@ fn zone_that_returns_after_its_roles_were_replaced_gets_them_back_from_a_new_pla
     assert!(!cluster.plan.iterate_assignments().any(|(_, roles)| has_lost_host(roles)));
 
     cluster.planner = Planner::default();
-    cluster.plan = Plan::decode(&cluster.plan.encode(1, 5)).unwrap();
+    cluster.plan = Plan::decode(&cluster.plan.encode(1)).unwrap();
     cluster.nodes.extend(zone.iter().map(|host| (*host, 1.0)));
     // The returned nodes have yet to download the runs of the last minute.
     cluster.queried_cold_bytes = CACHE_BYTES / 20;

@@ -121,5 +121,3 @@ pub async fn start_member(
 /// The messages of a member that answers only probes.
 #[derive(Debug, serde::Serialize, serde::Deserialize)]
 enum NoNodeMessage {}
-
-impl lantern_cluster::PeerMessage for NoNodeMessage {}

@@ -53,9 +53,9 @@ async fn predecessor_can_be_repaired_after_the_erasure_of_its_successor() {
 }
 
 #[lantern_virtual_time::test]
-async fn deleted_tenant_is_erased_although_its_predecessor_of_version_4_is_damaged() {
+async fn deleted_tenant_is_erased_although_its_predecessor_of_version_5_is_damaged() {
     let is_erased = async |is_damaged| {
-        let tenant = TestTenant::start_at_version(4).await;
+        let tenant = TestTenant::start_at_version(5).await;
         tenant.reuse_name().await;
         if is_damaged {
             tenant.replace_objects("runs/", None);
@@ -67,7 +67,7 @@ async fn deleted_tenant_is_erased_although_its_predecessor_of_version_4_is_damag
         !tenant.is_stored(NEW_ID)
     };
     assert!(is_erased(false).await);
-    assert!(is_erased(true).await, "a damaged predecessor of version 4 retains its successor");
+    assert!(is_erased(true).await, "a damaged predecessor of version 5 retains its successor");
 }
 
 fn find_history_key(tenant: &TestTenant) -> String {

@@ -97,7 +97,7 @@ async fn change_has_its_request_id_and_the_operations_that_were_resolved() {
 #[lantern_virtual_time::test]
 async fn changes_have_their_preconditions_at_each_write_version() {
     let preconditions = json!([{"id": "a", "version": null}, {"position": 1}]);
-    for max in [4, VersionRange::CURRENT.max] {
+    for max in [VersionRange::CURRENT.min, VersionRange::CURRENT.max] {
         let mut options = create_options(Layout::Shared);
         options.cluster.versions.max = max;
         let tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
@@ -314,7 +314,7 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
 async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
     let mut changes = Vec::new();
     let (expected_type, suffix) = (7, b"\x02[]\x02[]\x08");
-    for write_version in [4, VersionRange::CURRENT.max] {
+    for write_version in [VersionRange::CURRENT.min, VersionRange::CURRENT.max] {
         let tenant = TestTenant::start_at_version(write_version).await;
         tenant.call_operation(PutSchema, json!({})).await;
         let position = tenant.upsert_row("row", "text").await;

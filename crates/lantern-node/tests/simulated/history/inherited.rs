@@ -240,29 +240,6 @@ async fn forwarded_copy_reads_an_earlier_tenant_only_for_an_operator() {
     assert_eq!(source.list_copied_ids(false, json!({"position": position})).await, json!([NEW_ID]));
 }
 
-/// Readers of state version 2 cannot decode every schema that a history embeds.
-#[lantern_virtual_time::test]
-async fn state_with_a_history_has_version_3_at_write_version_4() {
-    let tenant = TestTenant::start_at_version(4).await;
-    tenant.with_name("source").call_operation(PutSchema, json!({})).await;
-    let copy = CopyFrom { source: "source".parse().unwrap() };
-    for (operation, body) in [
-        (PutSchema, json!({"text": {"text": {}}})),
-        (PinSnapshot, json!({})),
-        (Restore, json!({"request_id": "restore", "position": 0})),
-        (Delete, json!({})),
-        (Restore, json!({"request_id": "undelete"})),
-        (Delete, json!({})),
-        (PutSchema, json!({})),
-        (Delete, json!({"purge": true})),
-        (copy, json!({"request_id": "copy", "target": tenant.name})),
-    ] {
-        tenant.call_operation(operation.clone(), body).await;
-        let state = tenant.inspect_manifest().checkpoint_state;
-        assert_eq!(state[0], 3, "{operation:?}");
-    }
-}
-
 #[lantern_virtual_time::test]
 async fn longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_tenant() {
     let tenant = TestTenant::upgrade_fixture("two_tenants", 5).await;

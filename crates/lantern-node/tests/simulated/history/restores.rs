@@ -8,8 +8,7 @@ use crate::harness::sleep_seconds;
 
 #[lantern_virtual_time::test]
 async fn every_position_and_time_is_readable_across_roots_pages_and_a_crash() {
-    // A tagged manifest also has the name of every field.
-    for (write_version, max_manifest_bytes) in [(4, 4096), (5, 8192)] {
+    for (write_version, max_manifest_bytes) in [(5, 8192), (6, 8192)] {
         let mut options = crate::harness::create_options(lantern_node::Layout::Shared);
         options.cluster.versions.max = write_version;
         check_every_position_and_time(

@@ -8,7 +8,7 @@ use super::TestTenant;
 
 /// Creates a tenant on a node that supports only the write version of the previous release.
 async fn create_tenant() -> TestTenant {
-    let tenant = TestTenant::start_at_version(4).await;
+    let tenant = TestTenant::start_at_version(5).await;
     tenant.call_operation(PutSchema, json!({})).await;
     tenant
 }

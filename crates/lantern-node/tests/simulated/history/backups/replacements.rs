@@ -456,10 +456,10 @@ async fn rerun_that_is_advised_only_for_the_cleanup_keeps_later_commits() {
 #[lantern_virtual_time::test]
 async fn copy_above_the_write_version_of_the_cluster_purges_nothing() {
     let (_, backup) = create_backup(0).await;
-    let tenant = TestTenant::start_at_version(4).await.with_name("tenant");
+    let tenant = TestTenant::start_at_version(5).await.with_name("tenant");
     tenant.create_with_row("tenant", "b").await;
     let message = tenant.replace_from(&backup).await.unwrap_err();
-    assert!(message.contains("the target has 4"), "{message}");
+    assert!(message.contains("the target has 5"), "{message}");
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
     assert!(tenant.list_staging_tenants().await.is_empty());
 }

@@ -311,47 +311,47 @@ async fn damaged_record_of_pending_restores_drops_no_copy_and_no_commit() {
 
 #[lantern_virtual_time::test]
 async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
-    for write_version in [4, 5] {
+    for write_version in [5, 6] {
         let mut tenant = TestTenant::start_at_version(write_version).await.with_name("tenant");
         let backup = MemoryBucket::default();
         tenant.create_with_row("tenant", "a").await;
         tenant.write_backup(&backup).await.unwrap();
         tenant.cluster.store = MemoryBucket::default();
-        let member_list: &[u8] = include_bytes!("../../../formats/format-4/cluster/members");
+        let member_list: &[u8] = include_bytes!("../../../formats/0.4.1/cluster/members");
         tenant.cluster.store.overwrite_object("cluster/members", Some(member_list.into()));
         let result = tenant.restore_backup(&backup, &["tenant"]).await;
-        if write_version == 5 {
+        if write_version == 6 {
             let message = result.unwrap_err();
-            assert!(message.contains("write version 5") && !message.contains("purge"), "{message}");
+            assert!(message.contains("write version 6") && !message.contains("purge"), "{message}");
         } else {
             result.unwrap();
             let object = tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap();
             let manifest =
                 lantern_log::format::decode_manifest(&"tenant".parse().unwrap(), &object).unwrap();
-            let (state_version, snapshot): (u8, &[u8]) =
-                postcard::from_bytes(&manifest.checkpoint_state).unwrap();
-            assert!(object[4] == 2 && state_version <= 3 && snapshot[0] <= 4, "{object:?}");
+            let state =
+                lantern_tenant::CheckpointState::decode(&manifest.checkpoint_state).unwrap();
+            assert_eq!([object[4], manifest.checkpoint_state[0], state.snapshot[0]], [5, 4, 5]);
         }
     }
 }
 
 #[lantern_virtual_time::test]
 async fn older_copy_of_the_same_backup_is_restored_after_a_refusal() {
-    let (mut tenant, backup) = (TestTenant::start_at_version(4).await, MemoryBucket::default());
+    let (mut tenant, backup) = (TestTenant::start_at_version(5).await, MemoryBucket::default());
     tenant.create_with_row("older", "a").await;
     tenant.write_backup(&backup).await.unwrap();
     tenant.cluster.drain_and_stop_node(0).await;
-    tenant.cluster.options.cluster.versions.max = 5;
+    tenant.cluster.options.cluster.versions.max = 6;
     tenant.cluster.start_nodes([0]).await;
     sleep_seconds(600).await;
     tenant.create_with_row("newer", "b").await;
     tenant.write_backup(&backup).await.unwrap();
 
-    let target = TestTenant::start_at_version(4).await;
+    let target = TestTenant::start_at_version(5).await;
     sleep_seconds(60).await;
     for _ in 0..2 {
         let message = target.restore_backup(&backup, &["newer"]).await.unwrap_err();
-        assert!(message.contains("write version 5") && !message.contains("purge"), "{message}");
+        assert!(message.contains("write version 6") && !message.contains("purge"), "{message}");
         target.with_name("newer").call_operation(PutSchema, json!({})).await;
     }
     target.restore_backup(&backup, &["older"]).await.unwrap();
