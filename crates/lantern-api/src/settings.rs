@@ -25,7 +25,7 @@ pub struct TenantSettings {
     pub quotas: Quotas,
 }
 
-/// Identifies one setting. Stored data holds the index of the variant, so a new one comes last.
+/// Identifies one setting. Stored data holds the name of the variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SettingKey {
     CommitsPerSecond,

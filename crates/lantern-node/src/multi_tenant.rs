@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
-    ApiError, ClockEcho, ClockSample, ErrorCode, ErrorResponse, Gate, MultiTenantSearch, TenantName, TenantOperation,
+    ApiError, ClockEcho, ClockSample, ErrorCode, ErrorResponse, Gate, MultiTenantSearch,
+    TenantName, TenantOperation,
 };
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext, attach_guard};
 use lantern_tenant::{TenantConnector, TenantError};

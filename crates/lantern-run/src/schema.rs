@@ -1,6 +1,7 @@
 //! A tenant's schema as the storage engine sees it.
 
 mod encoding;
+mod legacy;
 mod pending;
 
 use std::collections::BTreeMap;
@@ -13,8 +14,8 @@ use lantern_index::text::{Analyzer, AnalyzerVersion};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-pub use self::pending::DeclaredField;
 use self::pending::IndexingState;
+pub use self::{legacy::TenantSchemaV1, pending::DeclaredField};
 
 /// Identifies one declaration of a vector or text field. It is never reused, so a field that is
 /// dropped and declared again does not see its old index data.
@@ -22,7 +23,6 @@ use self::pending::IndexingState;
 pub struct FieldId(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct VectorField {
     pub id: FieldId,
     pub dimensions: usize,
@@ -76,6 +76,8 @@ impl TextField {
 /// Each drop starts a new *drop generation*. A run remembers the generation it was built in, and
 /// the fields dropped since then are masked in it. So a drop rewrites no run. A change of the
 /// settings starts a generation too, by which a late copy of its request is recognized.
+///
+/// `schema/encoding.rs` says how to add a field.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct TenantSchema {
@@ -90,6 +92,9 @@ pub struct TenantSchema {
     /// The generation that the last restore of this incarnation started.
     restore_generation: u64,
     indexing: IndexingState,
+    /// The cluster's write version at the last change, from version 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    write_version: Option<u8>,
 }
 
 impl TenantSchema {
@@ -111,6 +116,7 @@ impl TenantSchema {
             next_field_id: self.next_field_id.max(source.next_field_id),
             drop_generation,
             settings: self.settings.clone(),
+            write_version: self.write_version.max(source.write_version),
             restore_generation: if is_new_incarnation { 0 } else { drop_generation },
             ..source.clone()
         }
@@ -187,35 +193,5 @@ impl TenantSchema {
         }
         let fields = self.dropped_fields.iter().filter(|(_, dropped)| **dropped > generation);
         fields.map(|(name, _)| name.as_str()).collect()
-    }
-}
-
-/// The stored form of a schema in Lantern 0.1, whose text fields have no analyzer version.
-#[derive(Deserialize)]
-pub struct TenantSchemaV1 {
-    vectors: BTreeMap<String, VectorField>,
-    text: BTreeMap<String, (FieldId, Language)>,
-    next_field_id: u32,
-    drop_generation: u64,
-    dropped_fields: BTreeMap<String, u64>,
-}
-
-impl From<TenantSchemaV1> for TenantSchema {
-    fn from(schema: TenantSchemaV1) -> Self {
-        let TenantSchemaV1 { vectors, text, next_field_id, drop_generation, dropped_fields } =
-            schema;
-        let text = text.into_iter().map(|(name, (id, language))| {
-            (name, TextField { id, language, analyzer_version: AnalyzerVersion::V1 })
-        });
-        Self {
-            vectors,
-            text: text.collect(),
-            next_field_id,
-            drop_generation,
-            dropped_fields,
-            settings: BTreeMap::new(),
-            restore_generation: 0,
-            indexing: IndexingState::default(),
-        }
     }
 }

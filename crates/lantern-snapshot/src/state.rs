@@ -67,7 +67,11 @@ impl StoredState {
     }
 
     fn encode(&self, write_version: u8) -> Bytes {
-        let version = write_version.clamp(MIN_TAGGED_VERSION, MAX_FORMAT_VERSION);
+        // A successor may learn the write version later than the owner that changed the schema.
+        let version = match write_version < MAX_FORMAT_VERSION {
+            true => write_version.max(self.schema.get_min_write_version()),
+            false => MAX_FORMAT_VERSION,
+        };
         let bytes = Encoding::Tagged.encode_value(&[version], self, &[]);
         // A state stays in memory while its tenant is open, so it should have no spare capacity.
         bytes.into_boxed_slice().into()

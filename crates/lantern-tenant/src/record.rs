@@ -4,14 +4,15 @@
 //! ```text
 //! record  = 0x01 request_id:bytes fingerprint:16 effect* 0x00 outcome
 //!         | 0x02 schema                                    postcard; written by 0.1
-//!         | 0x03 schema                                    postcard
+//!         | 0x03 schema                                    postcard; written up to 0.4
 //!         | 0x04 unix_time_ms:u64 record                   while the tenant has a retention
 //!         | 0x05 unix_time_ms:u64 resolutions:bytes record a JSON array; written by 0.2
-//!         | 0x06 schema                                    postcard, in its extended encoding
+//!         | 0x06 schema                                    the same
 //!         | 0x07 unix_time_ms:u64 resolutions:bytes preconditions:bytes record    JSON arrays
-//!         | 0x08 schema                                    postcard, with analyzer version 4
+//!         | 0x08 schema                                    the same
 //!         | 0x09 unix_time_ms:u64 min_time_ms:u64 record   around 0x04 or 0x07, if clocks differ
-//!         | 0x0a schema                                    postcard, with an f16 vector field
+//!         | 0x0a schema                                    postcard
+//!         | 0x0b tagged_schema                             from write version 6
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -25,7 +26,8 @@
 //! ```
 //!
 //! The segment that holds a record has the magic number and the checksum. The first byte serves as
-//! the version: any change to this grammar takes the next number.
+//! the version: any change to this grammar takes the next number. A new field of a schema is no
+//! such change.
 
 mod decoding;
 mod measurement;
@@ -56,8 +58,9 @@ const EXTENDED_SCHEMA_RECORD: u8 = 6;
 const CONDITIONAL_RECORD: u8 = 7;
 const ANALYZER_4_SCHEMA_RECORD: u8 = 8;
 const TIME_RANGE_RECORD: u8 = 9;
-const F16_SCHEMA_RECORD: u8 = 10;
-const MAX_RECORD_TYPE: u8 = F16_SCHEMA_RECORD;
+const POSITIONAL_SCHEMA_RECORD: u8 = 10;
+const TAGGED_SCHEMA_RECORD: u8 = 11;
+const MAX_RECORD_TYPE: u8 = TAGGED_SCHEMA_RECORD;
 const END_OF_LIST: u8 = 0;
 const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
@@ -112,12 +115,14 @@ mod tests {
         #[test]
         fn mutated_record_is_decoded_or_reported(index in 0..200usize, byte: u8, length in 0..200usize) {
             let outcome = RequestOutcome::Committed { epoch: Epoch(3), affected: vec![1] };
-            let schema_record = encode_schema_record(&TenantSchema::default().drop_field("name"));
-            for record in [encode_example("id", &[1; 8], &outcome), schema_record] {
+            let schema_records = [5, 6].map(|write_version| {
+                encode_schema_record(TenantSchema::default().drop_field("name"), write_version).unwrap()
+            });
+            for record in schema_records.into_iter().chain([encode_example("id", &[1; 8], &outcome)]) {
                 let mut bytes = record.to_vec();
                 bytes[index % record.len()] = byte;
                 bytes.truncate(length);
-                let is_newer = bytes.first().is_some_and(|byte| *byte > MAX_RECORD_TYPE);
+                let is_newer = matches!(split_timestamp(&bytes).1, [12..=255, ..] | [TAGGED_SCHEMA_RECORD, 7..=255, ..]);
                 let expected_code = if is_newer { ErrorCode::NewerFormat } else { ErrorCode::Corruption };
                 if let Err(error) = verify_record(Position(1), &bytes.into()) {
                     prop_assert_eq!(error.code, expected_code);

@@ -326,7 +326,8 @@ impl TenantContext {
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
         let (scope, _guard) = self.create_scope(tenant, tombstone);
         let (schema, trailer) = self.inherit_name(&scope, tombstone).await?;
-        let schema = schema.add_fields(declarations, &[])?;
+        let schema =
+            schema.add_fields(declarations, &[])?.prepare_for_storage(self.get_write_version())?;
         let mut state = CheckpointState::new(
             encode_empty_state(schema.clone(), self.get_write_version()),
             declarations,

@@ -250,12 +250,12 @@ const FORMATS_OF_WRITE_VERSION_5: [(&str, u8); 13] = [
     ("LNMF", 5),
     ("LNML", 3),
     ("LNPK", 1),
-    ("LNSG", 1),
+    ("LNSG", 2),
     ("LNSL", 1),
     ("LNTR", 1),
     ("LRUN", 2),
     ("checkpoint state", 4),
-    ("log record", 8),
+    ("log record", 10),
     ("snapshot state", 5),
 ];
 
@@ -277,12 +277,8 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
                 segment.iterate_batches().flat_map(|batch| batch.decode_records().unwrap())
             {
                 if let StoredRecord::Inline(record) = record {
-                    // A timestamp of 8 bytes precedes the inner record; in type 7, so do two arrays.
-                    let inner_type = match record[0] {
-                        4 => record[9],
-                        7 => record[9..].strip_prefix(b"\x02[]\x02[]").map_or(0, |rest| rest[0]),
-                        _ => 0,
-                    };
+                    // Type 4 is a timestamp of 8 bytes, and then another record.
+                    let inner_type = if record[0] == 4 { record[9] } else { 0 };
                     versions.push(("log record".into(), record[0].max(inner_type)));
                 }
             }

@@ -13,8 +13,8 @@ use lantern_snapshot::{Change, Effect};
 
 use super::{
     ANALYZER_4_SCHEMA_RECORD, DELETE_EDGES, DELETE_ROW, END_OF_LIST, EXTENDED_SCHEMA_RECORD,
-    F16_SCHEMA_RECORD, MAX_RECORD_TYPE, PATCH_ROWS, PUT_EDGE, PUT_ROW, REQUEST_RECORD,
-    RequestOutcome, SCHEMA_RECORD, SCHEMA_V1_RECORD, split_timestamp,
+    MAX_RECORD_TYPE, PATCH_ROWS, POSITIONAL_SCHEMA_RECORD, PUT_EDGE, PUT_ROW, REQUEST_RECORD,
+    RequestOutcome, SCHEMA_RECORD, SCHEMA_V1_RECORD, TAGGED_SCHEMA_RECORD, split_timestamp,
 };
 use crate::fingerprint::Fingerprint;
 
@@ -35,10 +35,15 @@ pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeErr
         SCHEMA_V1_RECORD => postcard::from_bytes::<TenantSchemaV1>(reader.get_remaining())
             .map(|schema| RecordHeader::Schema(Arc::new(schema.into())))
             .map_err(|_| DecodeError("invalid schema")),
-        SCHEMA_RECORD | EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD | F16_SCHEMA_RECORD => {
-            (postcard::from_bytes(reader.get_remaining()).map(RecordHeader::Schema))
-                .map_err(|_| DecodeError("invalid schema"))
-        }
+        SCHEMA_RECORD
+        | EXTENDED_SCHEMA_RECORD
+        | ANALYZER_4_SCHEMA_RECORD
+        | POSITIONAL_SCHEMA_RECORD => (postcard::from_bytes(reader.get_remaining())
+            .map(RecordHeader::Schema))
+        .map_err(|_| DecodeError("invalid schema")),
+        TAGGED_SCHEMA_RECORD => TenantSchema::decode_tagged(reader.get_remaining())
+            .map(|schema| RecordHeader::Schema(Arc::new(schema)))
+            .map_err(|_| DecodeError("invalid schema")),
         _ => Err(DecodeError("unknown record type")),
     }
 }
@@ -74,8 +79,12 @@ pub(crate) fn report_undecodable_record(
     record: &[u8],
     cause: DecodeError,
 ) -> ApiError {
-    match check_format_version("log record", record.first().copied().unwrap_or(0), MAX_RECORD_TYPE)
-    {
+    let version_check = match split_timestamp(record).1 {
+        [TAGGED_SCHEMA_RECORD, schema @ ..] => TenantSchema::check_tagged_version(schema),
+        [record_type, ..] => check_format_version("log record", *record_type, MAX_RECORD_TYPE),
+        [] => Ok(()),
+    };
+    match version_check {
         Ok(()) => report_corrupt_record(position, cause),
         Err(newer) => ApiError::from(newer).with_location(format_args!("position {position}")),
     }

@@ -3,10 +3,7 @@
 use bytes::Bytes;
 use lantern_index::codec::{Reader, write_bytes};
 
-use super::{
-    ANALYZER_4_SCHEMA_RECORD, CONDITIONAL_RECORD, EXTENDED_SCHEMA_RECORD, F16_SCHEMA_RECORD,
-    RESOLVED_RECORD, TIME_RANGE_RECORD, TIMESTAMPED_RECORD,
-};
+use super::{CONDITIONAL_RECORD, RESOLVED_RECORD, TIME_RANGE_RECORD, TIMESTAMPED_RECORD};
 
 /// A timestamp counts as wrong if it is further ahead of a clock.
 pub(crate) const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
@@ -20,19 +17,6 @@ pub(super) fn encode_conditional_prefix(resolutions: &[u8], preconditions: &[u8]
     write_bytes(&mut prefix, resolutions);
     write_bytes(&mut prefix, preconditions);
     prefix
-}
-
-/// Wraps an extended schema in a [`CONDITIONAL_RECORD`] with empty arrays, which then needs
-/// [`add_timestamp`]. Only the outer type serves as the version of a record, and the type
-/// [`TIMESTAMPED_RECORD`] is older than extended schemas.
-pub(crate) fn wrap_extended_schema(record: Bytes) -> Bytes {
-    if !matches!(
-        record[..],
-        [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD | F16_SCHEMA_RECORD, ..]
-    ) {
-        return record;
-    }
-    [&encode_conditional_prefix(b"[]", b"[]"), &record[..]].concat().into()
 }
 
 pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {

@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use lantern_api::{ApiError, RELEASE_0_5_WRITE_VERSION};
 use lantern_api::{Operation, Position, Precondition};
+use lantern_encoding::Encoding;
 use lantern_index::codec::{Reader, write_bytes, write_varint};
 use lantern_run::{FieldId, RowPatch, TenantSchema};
 use lantern_snapshot::Effect;
 use serde::Serialize;
 
 use super::{
-    ANALYZER_4_SCHEMA_RECORD, DELETE_EDGES, DELETE_ROW, END_OF_LIST, EXTENDED_SCHEMA_RECORD,
-    F16_SCHEMA_RECORD, PATCH_ROWS, PUT_EDGE, PUT_ROW, REQUEST_RECORD, RequestOutcome,
-    SCHEMA_RECORD, decoding::decode_effects, wrappers::encode_conditional_prefix,
+    DELETE_EDGES, DELETE_ROW, END_OF_LIST, PATCH_ROWS, POSITIONAL_SCHEMA_RECORD, PUT_EDGE, PUT_ROW,
+    REQUEST_RECORD, RequestOutcome, TAGGED_SCHEMA_RECORD, decoding::decode_effects,
+    wrappers::encode_conditional_prefix,
 };
 use crate::fingerprint::Fingerprint;
 
@@ -184,13 +186,15 @@ impl RecordWriter {
     }
 }
 
-pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
-    let record_type = match schema.has_extended_encoding() {
-        _ if schema.has_f16_field() => F16_SCHEMA_RECORD,
-        _ if schema.has_analyzer_4() => ANALYZER_4_SCHEMA_RECORD,
-        true => EXTENDED_SCHEMA_RECORD,
-        false => SCHEMA_RECORD,
+/// Fails if a cluster at `write_version` cannot store `schema`.
+pub(crate) fn encode_schema_record(
+    schema: TenantSchema,
+    write_version: u8,
+) -> Result<Bytes, ApiError> {
+    let schema = schema.prepare_for_storage(write_version)?;
+    let record = match schema.get_min_write_version() < RELEASE_0_5_WRITE_VERSION {
+        true => Encoding::Positional.encode_value(&[POSITIONAL_SCHEMA_RECORD], &schema, &[]),
+        false => schema.encode_tagged(&[TAGGED_SCHEMA_RECORD]),
     };
-    let record = postcard::to_extend(schema, vec![record_type]);
-    record.expect("postcard can encode a schema").into()
+    Ok(record.into_boxed_slice().into())
 }

@@ -11,7 +11,7 @@ use crate::{
     error::{Result, verify_corruption},
     head::HeadState,
     memory::measure_record,
-    record::{add_time_range, wrap_extended_schema},
+    record::add_time_range,
 };
 
 impl Sequencer {
@@ -31,7 +31,6 @@ impl Sequencer {
         if state.get_schema().get_retention_ms() > 0 {
             let [min_time_ms, max_time_ms] = self.scope.get_time_range_ms();
             let time_ms = state.get_unarchived_records().advance_time(max_time_ms);
-            record = wrap_extended_schema(record);
             record = add_time_range(&record, min_time_ms, time_ms);
         }
         let (size, budget) = (

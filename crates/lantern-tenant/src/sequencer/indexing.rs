@@ -128,7 +128,9 @@ impl Sequencer {
             .retain(|name, field| state.get_schema().get_pending_fields().get(name) == Some(field));
         if !fields.is_empty() {
             let names = Vec::from_iter(fields.keys().map(String::as_str));
-            let record = encode_schema_record(&state.get_schema().activate_fields(&names));
+            let schema = state.get_schema().activate_fields(&names);
+            let record =
+                encode_schema_record(schema, self.scope.get_context().get_write_version())?;
             self.append_record(&mut state, record, None)?;
         }
         Ok(())

@@ -55,7 +55,9 @@ impl Sequencer {
         state: &mut HeadState,
         schema: &TenantSchema,
     ) -> Result<Position> {
-        self.append_record(state, encode_schema_record(schema), None).inspect(|_| record_write())
+        let record =
+            encode_schema_record(schema.clone(), self.scope.get_context().get_write_version())?;
+        self.append_record(state, record, None).inspect(|_| record_write())
     }
 
     /// Waits until an answer from the head at `position` is both durable and not stale.

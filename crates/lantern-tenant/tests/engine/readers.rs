@@ -1,15 +1,21 @@
 //! An owner and a reader whose messages the test delivers, repeats and withholds.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use lantern_api::{ErrorCode, QueryRequest};
+use lantern_api::{ErrorCode, QueryRequest, TenantName};
 use lantern_bucket::{Connectivity, MemoryBucket};
 use lantern_cache::{Cache, CacheOptions};
+use lantern_query::Shard;
 use lantern_runtime::Runtime;
-use lantern_scheduler::MemoryUse;
+use lantern_scheduler::{MemoryUse, TaskSize};
+use lantern_snapshot::{Part, ShardEncoder, Snapshot};
 use lantern_tenant::{
-    Feed, FeedUpdate, ReadPosition, ReaderRefusal, ReaderStatus, Replicas, TenantContext,
-    TenantError, TenantOptions,
+    Feed, FeedUpdate, ReadPosition, ReaderRefusal, ReaderStatus, Replicas, ShardRouter,
+    TenantContext, TenantError, TenantOptions,
 };
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -321,4 +327,51 @@ async fn reader_applies_search_options_and_leaves_pages_to_the_owner() {
     assert!(response.explain.unwrap().counts.unwrap().rows_read >= 3);
     request["queries"][0]["offset"] = 0.into();
     assert!(owner.tenant.delegate_query(&parse(request)).is_none());
+}
+
+/// Keeps the snapshot of the last query.
+#[derive(Default)]
+struct SnapshotRecorder(Mutex<Option<Snapshot>>);
+
+impl ShardRouter for SnapshotRecorder {
+    fn is_sharded(&self, _: &TenantName) -> bool {
+        true
+    }
+
+    fn divide_snapshot(
+        &self,
+        _: &TenantName,
+        snapshot: &Snapshot,
+        _: &[Part],
+        _: TaskSize,
+    ) -> Vec<Shard> {
+        *self.0.lock().unwrap() = Some(snapshot.clone());
+        Vec::new()
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn field_that_only_a_tagged_schema_has_reaches_readers_and_shards() {
+    let (owner, early_reader, mut early_feed) = Reader::start().await;
+    let recorder = Arc::<SnapshotRecorder>::default();
+    let query_snapshot = async |reader: &Reader, feed: &mut Feed| {
+        reader.context.set_shard_router(recorder.clone());
+        reader.follow_feed(feed).await;
+        assert_eq!(reader.count_rows(prove_position(&owner).await).await, Ok(1));
+        recorder.0.lock().unwrap().take().unwrap()
+    };
+    let get_version = |snapshot: &Snapshot| snapshot.get_schema().get_min_write_version();
+    assert_eq!(get_version(&query_snapshot(&early_reader, &mut early_feed).await), 5);
+
+    // The first reader gets the schema in a record, and the second one in a checkpoint.
+    owner.tenant.update_schema(&parse(json!({"text": {"added": {}}})), 0).await.unwrap();
+    assert_eq!(get_version(&query_snapshot(&early_reader, &mut early_feed).await), 6);
+    owner.tenant.checkpoint().await.unwrap();
+    let late_reader = Reader::new(&owner, TenantOptions::default());
+    let snapshot = query_snapshot(&late_reader, &mut owner.tenant.open_feed()).await;
+    assert_eq!(get_version(&snapshot), 6);
+
+    let (state, _) = ShardEncoder::default().describe_snapshot(&snapshot, true).await.unwrap();
+    let shard = late_reader.context.create_shard_cache().open_snapshot(&state).unwrap();
+    assert_eq!(shard.get_schema(), snapshot.get_schema());
 }

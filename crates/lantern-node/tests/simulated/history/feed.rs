@@ -309,12 +309,10 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
     tenant.call_operation(GetChanges, json!({"after": last_position})).await;
 }
 
-/// A reader of format 2 knows the record types up to 4, and checks only the outer one for a newer format.
 #[lantern_virtual_time::test]
-async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
+async fn schema_record_is_tagged_from_write_version_6_and_has_the_same_change() {
     let mut changes = Vec::new();
-    let (expected_type, suffix) = (7, b"\x02[]\x02[]\x08");
-    for write_version in [VersionRange::CURRENT.min, VersionRange::CURRENT.max] {
+    for (write_version, expected_type) in [(5, 0x0a), (6, 0x0b)] {
         let tenant = TestTenant::start_at_version(write_version).await;
         tenant.call_operation(PutSchema, json!({})).await;
         let position = tenant.upsert_row("row", "text").await;
@@ -322,7 +320,7 @@ async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_sa
         let start_time_ms = runtime.get_unix_time().as_millis() as u64;
         tenant.call_operation(PutSchema, json!({"text": {"body": {"language": "english"}}})).await;
         let has_record = (start_time_ms..=runtime.get_unix_time().as_millis() as u64).any(|time| {
-            let prefix = [&[expected_type][..], &time.to_le_bytes(), suffix].concat();
+            let prefix = [&[4][..], &time.to_le_bytes(), &[expected_type]].concat();
             let store = &tenant.cluster.store;
             (store.inspect_keys("streams/").iter().filter_map(|key| store.inspect_object(key)))
                 .any(|segment| segment.windows(prefix.len()).any(|window| window == prefix))

@@ -31,6 +31,7 @@ mod restored_runs;
 mod restores;
 mod reused_names;
 mod row_files;
+mod schema_fields;
 mod schema_races;
 mod upgrades;
 mod values;
