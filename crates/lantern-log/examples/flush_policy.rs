@@ -135,9 +135,7 @@ async fn main() -> anyhow::Result<()> {
     let logs: Vec<Log> = (0..arguments.node_count as u64)
         .map(|instance_id| {
             let identity = NodeIdentity { address: String::new(), instance_id };
-            let log =
-                Log::new(store.open_bucket(&runtime), runtime.clone(), identity, options.clone());
-            log
+            Log::new(store.open_bucket(&runtime), runtime.clone(), identity, options.clone())
         })
         .collect();
     let mut tenants = create_tenants(&logs, arguments.dedicated).await?;
