@@ -13,6 +13,7 @@ mod inheritance;
 mod io_pool;
 mod real;
 mod simulated;
+mod starvation;
 mod task;
 mod timer_delay;
 mod timestamp;
@@ -31,6 +32,7 @@ use futures::future::BoxFuture;
 pub use inheritance::{Donation, Inheritor, PriorityMask};
 pub use real::ThreadPools;
 pub use simulated::SimulatedProcess;
+pub use starvation::{Pauses, Starvation};
 pub use task::{AbortOnDrop, Task, yield_to_woken_task};
 pub use timestamp::Timestamp;
 

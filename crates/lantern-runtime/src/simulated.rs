@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tokio::{
     task::{AbortHandle, JoinHandle},
-    time::{Instant, Sleep, sleep},
+    time::{Instant, Sleep, sleep, sleep_until},
 };
 
-use crate::{Backend, Runtime, timer_delay::TimerHistory};
+use crate::{Backend, Runtime, Starvation, timer_delay::TimerHistory};
 
 /// The wall clock of a new process: 2027-01-01T00:00:00Z.
 const INITIAL_UNIX_TIME: Duration = Duration::from_secs(1_798_761_600);
@@ -36,6 +36,10 @@ struct ProcessState {
     boot_time_at_start: Duration,
     unix_time_at_start: Duration,
     is_paused: bool,
+    /// Whether the host withholds the CPU now, which is independent of `is_paused`.
+    is_descheduled: bool,
+    /// The task that sets `is_descheduled`.
+    starvation_task: Option<AbortHandle>,
     is_killed: bool,
     polls_until_pause: Option<u64>,
     /// When the monotonic clock was stopped, until the end of the pause.
@@ -63,6 +67,8 @@ impl SimulatedProcess {
             boot_time_at_start: INITIAL_BOOT_TIME,
             unix_time_at_start: INITIAL_UNIX_TIME,
             is_paused: false,
+            is_descheduled: false,
+            starvation_task: None,
             is_killed: false,
             polls_until_pause: None,
             clock_stop_instant: None,
@@ -100,6 +106,39 @@ impl SimulatedProcess {
     /// Pauses after `poll_count` more task polls, which can be between any two awaits.
     pub fn pause_after_polls(&self, poll_count: u64) {
         self.0.lock().polls_until_pause = Some(poll_count);
+    }
+
+    /// Polls no task in the periods that `starvation` draws from `seed`, counted from now, until
+    /// [`Self::stop_starvation`]. The clocks keep running, so every timer of the process is late.
+    pub fn start_starvation(&self, starvation: Starvation, seed: u64) {
+        self.stop_starvation();
+        let (process, start_instant) = (self.clone(), Instant::now());
+        let periods = starvation.draw_periods(seed);
+        let task = tokio::spawn(async move {
+            for period in periods.take_while(|_| !process.is_killed()) {
+                sleep_until(start_instant + period.start).await;
+                process.0.lock().is_descheduled = true;
+                sleep_until(start_instant + period.end).await;
+                process.reschedule_tasks();
+            }
+        });
+        self.0.lock().starvation_task = Some(task.abort_handle());
+    }
+
+    /// Ends the starvation, if there is one.
+    pub fn stop_starvation(&self) {
+        let Some(task) = self.0.lock().starvation_task.take() else { return };
+        task.abort();
+        self.reschedule_tasks();
+    }
+
+    fn reschedule_tasks(&self) {
+        let mut state = self.0.lock();
+        state.is_descheduled = false;
+        let wakers =
+            if state.is_paused { Vec::new() } else { std::mem::take(&mut state.paused_wakers) };
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
     }
 
     /// Delays each poll with `probability` by up to `max_delay`, as a busy or preempted thread
@@ -277,17 +316,18 @@ impl SimulatedProcess {
             .then(|| Box::pin(sleep(max_delay.mul_f64(state.generator.random::<f64>().powi(4)))))
     }
 
-    /// Returns whether a task may be polled now; otherwise `waker` is woken by [`Self::resume`].
+    /// Returns whether a task may be polled now; otherwise `waker` is woken when it may.
     fn admit_poll(&self, waker: &Waker) -> bool {
         let mut state = self.0.lock();
         if let Some(poll_count) = state.polls_until_pause {
             state.polls_until_pause = poll_count.checked_sub(1);
             state.is_paused |= poll_count == 0;
         }
-        if state.is_paused && !state.is_killed {
+        let is_stopped = state.is_paused || state.is_descheduled;
+        if is_stopped && !state.is_killed {
             state.paused_wakers.push(waker.clone());
         }
-        !state.is_paused && !state.is_killed
+        !is_stopped && !state.is_killed
     }
 }
 
@@ -336,6 +376,31 @@ mod tests {
         process.resume();
         sleep(Duration::from_millis(1500)).await;
         assert_eq!(tick_count.load(Relaxed), 4);
+    }
+
+    #[lantern_virtual_time::test]
+    async fn starvation_delays_timers_and_does_not_end_a_pause() {
+        let process = SimulatedProcess::new(1);
+        process.start_starvation(Starvation::SEVERE, 1);
+        let longest_sleep = process.get_runtime().spawn(async {
+            let mut longest_sleep = Duration::ZERO;
+            for _ in 0..1000 {
+                let start_instant = Instant::now();
+                sleep(Duration::from_millis(100)).await;
+                longest_sleep = longest_sleep.max(start_instant.elapsed());
+            }
+            longest_sleep
+        });
+        assert!((2.0..4.5).contains(&longest_sleep.await.as_secs_f64()));
+        let tick_count = spawn_counter(&process);
+        process.pause();
+        sleep(Duration::from_secs(10)).await;
+        process.stop_starvation();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(tick_count.load(Relaxed), 0);
+        process.resume();
+        sleep(Duration::from_millis(100_500)).await;
+        assert_eq!(tick_count.load(Relaxed), 100);
     }
 
     #[lantern_virtual_time::test]

@@ -9,7 +9,7 @@ use hyper::body::Incoming;
 use lantern_api::{ApiError, check_loopback_host, check_origin};
 use lantern_bucket::{
     Connectivity, FaultProfile,
-    simulated::{ALL_CLIENTS, SimulatedStore},
+    simulated::{ALL_CLIENTS, ShardSet, SimulatedStore},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ struct Settings {
     name: String,
     unreachable: bool,
     loses_responses: bool,
+    /// The indexes of the stalled shards of [`ShardSet`], which are the same for all clients.
+    stalled_shards: Vec<usize>,
     #[serde(flatten)]
     profile: FaultProfile,
 }
@@ -48,7 +50,13 @@ impl Settings {
     fn from_name(name: &str) -> anyhow::Result<Self> {
         let profile = FaultProfile::from_name(name)
             .with_context(|| format!("profile {name:?} is not one of {:?}", FaultProfile::NAMES))?;
-        Ok(Self { name: name.to_owned(), unreachable: false, loses_responses: false, profile })
+        Ok(Self {
+            name: name.to_owned(),
+            unreachable: false,
+            loses_responses: false,
+            stalled_shards: Vec::new(),
+            profile,
+        })
     }
 
     /// Returns these settings with the values of `patch`.
@@ -57,6 +65,13 @@ impl Settings {
         merge_values(&mut document, patch);
         let mut take = |key| document.as_object_mut().and_then(|map| map.remove(key));
         let name = take("name").and_then(|name| name.as_str().map(str::to_owned));
+        let shard_count = ShardSet::SHARD_COUNT;
+        let stalled_shards = take("stalled_shards")
+            .and_then(|indexes| serde_json::from_value::<Vec<usize>>(indexes).ok())
+            .filter(|indexes| indexes.iter().all(|index| *index < shard_count))
+            .with_context(|| {
+                format!("stalled_shards must be a list of indexes below {shard_count}")
+            })?;
         let mut take_flag = |key| {
             let flag = take(key).and_then(|flag| flag.as_bool());
             flag.with_context(|| format!("{key} must be true or false"))
@@ -67,7 +82,13 @@ impl Settings {
         if let Some(message) = profile.find_invalid_setting() {
             bail!(message);
         }
-        Ok(Self { name: name.unwrap_or_default(), unreachable, loses_responses, profile })
+        Ok(Self {
+            name: name.unwrap_or_default(),
+            unreachable,
+            loses_responses,
+            stalled_shards,
+            profile,
+        })
     }
 
     fn get_connectivity(&self) -> Connectivity {
@@ -162,6 +183,10 @@ impl Admin {
     /// Applies all of `change` or, if a value is invalid, none of it.
     fn change_settings(&self, change: SettingsChange) -> anyhow::Result<Settings> {
         let client = change.access_key.as_deref().unwrap_or(ALL_CLIENTS);
+        let stalled_shards = change.values.get("stalled_shards");
+        if client != ALL_CLIENTS && stalled_shards.is_some_and(|indexes| *indexes != json!([])) {
+            bail!("stalled_shards applies to all clients, but access_key is {client:?}");
+        }
         let mut current_patches = self.patches.lock();
         let mut patches = current_patches.clone();
         let patch = patches.entry(client.to_owned()).or_insert(json!({}));
@@ -182,7 +207,11 @@ impl Admin {
             profile.link_bytes_per_second /= self.shard_count;
             profile.shared_link_bytes_per_second /= self.shard_count;
             match client.as_str() {
-                ALL_CLIENTS => self.store.set_profile(profile),
+                ALL_CLIENTS => {
+                    self.store.set_profile(profile);
+                    self.store
+                        .set_stalled_shards(settings.stalled_shards.iter().copied().collect());
+                }
                 _ => self.store.set_client_profile(client, Some(profile)),
             }
         }

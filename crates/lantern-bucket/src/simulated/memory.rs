@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{
-    Connectivity, FaultProfile, Persistence, Request, SimulatedStore, StoreError, StoreStatistics,
-    StoredObject,
+    Connectivity, FaultProfile, Persistence, Request, ShardSet, SimulatedStore, StoreError,
+    StoreStatistics, StoredObject,
 };
 use crate::{
     Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
@@ -135,6 +135,11 @@ impl MemoryBucket {
     /// Partitions this client from the store, or heals its partition.
     pub fn set_connectivity(&self, connectivity: Connectivity) {
         self.store.set_connectivity(&self.client, connectivity);
+    }
+
+    /// Stalls exactly `shards`, for all clients. See [`SimulatedStore::set_stalled_shards`].
+    pub fn set_stalled_shards(&self, shards: ShardSet) {
+        self.store.set_stalled_shards(shards);
     }
 
     /// Returns the counters and the size of the whole store.

@@ -9,6 +9,7 @@ mod injector;
 mod link;
 mod memory;
 mod profile;
+mod shards;
 mod store;
 
 pub use catalog::{CatalogPage, StoredObject};
@@ -16,6 +17,7 @@ pub use injector::StoreError;
 pub use link::{CHUNK_BYTES, Direction};
 pub use memory::MemoryBucket;
 pub use profile::{Connectivity, FaultProfile, Latency};
+pub use shards::ShardSet;
 pub use store::{ALL_CLIENTS, Persistence, Request, SimulatedStore, StoreStatistics};
 
 impl crate::Bucket {

@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use super::{
-    CatalogPage, Connectivity, FaultProfile, StoreError, StoredObject,
+    CatalogPage, Connectivity, FaultProfile, ShardSet, StoreError, StoredObject,
     catalog::Catalog,
     contention::{KeyRateLimiter, OverlapTracker},
     injector::{FaultInjector, RequestPlan, convert_milliseconds},
@@ -75,13 +75,21 @@ pub struct Request {
     plan: RequestPlan,
     profile: FaultProfile,
     effect_time: Instant,
+    /// The shards that execute the request. A listing and a delete go to all of them.
+    shards: ShardSet,
 }
 
 impl Request {
     /// Creates a request between the parts of a sharded store: uncounted, and without faults.
     pub fn new_internal() -> Self {
         let (plan, profile) = (RequestPlan::default(), FaultProfile::NONE);
-        Self { client: String::new(), plan, profile, effect_time: Instant::now() }
+        Self {
+            client: String::new(),
+            plan,
+            profile,
+            effect_time: Instant::now(),
+            shards: ShardSet::ALL,
+        }
     }
 
     /// Returns the error with which the request will fail before it has any effect.
@@ -101,11 +109,6 @@ impl Request {
         let byte_count = if self.profile.has_limited_link() { 0 } else { size };
         TransferProgress::get_current().record_steady_bytes(byte_count, period);
     }
-
-    async fn wait_for_effect(&self) -> Result<(), StoreError> {
-        wait_until(self.effect_time).await;
-        self.plan.rejection.map_or(Ok(()), Err)
-    }
 }
 
 /// An object store with injected faults. It runs on Tokio's clock, real or paused.
@@ -114,6 +117,7 @@ pub struct SimulatedStore<P: Persistence> {
     state: Mutex<StoreState<P::Body>>,
     /// The clients that are not [`Connectivity::Connected`].
     partitions: watch::Sender<BTreeMap<String, Connectivity>>,
+    stalled_shards: watch::Sender<ShardSet>,
 }
 
 struct StoreState<B> {
@@ -151,7 +155,12 @@ impl<P: Persistence> SimulatedStore<P> {
             closing_connections: Vec::new(),
             statistics: StoreStatistics::default(),
         });
-        Arc::new(Self { persistence, state, partitions: watch::Sender::default() })
+        Arc::new(Self {
+            persistence,
+            state,
+            partitions: watch::Sender::default(),
+            stalled_shards: watch::Sender::default(),
+        })
     }
 
     /// Returns the persistence that the store was created with.
@@ -181,6 +190,12 @@ impl<P: Persistence> SimulatedStore<P> {
                 _ => partitions.insert(client.to_owned(), connectivity),
             };
         });
+    }
+
+    /// Stalls exactly `shards`, as if their processes were paused. Their requests, those in flight
+    /// included, neither take effect nor are answered until the shards resume, and then complete.
+    pub fn set_stalled_shards(&self, shards: ShardSet) {
+        self.stalled_shards.send_replace(shards);
     }
 
     /// Returns the counters and the present size.
@@ -219,7 +234,13 @@ impl<P: Persistence> SimulatedStore<P> {
         };
         self.cross_links(client, &profile, Direction::Upload, upload_size).await;
         let effect_time = Instant::now() + plan.effect_delay;
-        let mut request = Request { client: client.to_owned(), plan, profile, effect_time };
+        let mut request = Request {
+            client: client.to_owned(),
+            plan,
+            profile,
+            effect_time,
+            shards: ShardSet::ALL,
+        };
         let transfer_time = request.get_transfer_time(upload_size);
         request.effect_time += transfer_time;
         request.report_transfer(upload_size, Instant::now()..Instant::now() + transfer_time);
@@ -228,7 +249,12 @@ impl<P: Persistence> SimulatedStore<P> {
     }
 
     /// Completes a request that has no effect on the store with `error`, after its latency.
-    pub async fn fail_request(self: &Arc<Self>, request: Request, error: StoreError) -> StoreError {
+    pub async fn fail_request(
+        self: &Arc<Self>,
+        mut request: Request,
+        error: StoreError,
+    ) -> StoreError {
+        request.shards = ShardSet::EMPTY;
         self.respond(&request, 0).await.err().unwrap_or(error)
     }
 
@@ -240,11 +266,12 @@ impl<P: Persistence> SimulatedStore<P> {
     /// Completes a PUT. It takes effect even if the returned future is dropped.
     pub async fn put(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
         key: String,
         object: StoredObject<P::Body>,
         condition: Condition,
     ) -> Result<(), StoreError> {
+        request.shards = ShardSet::from_key(&key);
         let is_conditional = condition != Condition::None;
         let is_active = is_conditional && !request.plan.is_held && request.plan.rejection.is_none();
         if is_conditional {
@@ -313,11 +340,12 @@ impl<P: Persistence> SimulatedStore<P> {
     /// Completes a GET or HEAD. `get_download_size` maps the object's size to the bytes sent.
     pub async fn read(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
         key: &str,
         get_download_size: impl FnOnce(u64) -> u64,
     ) -> Result<Option<StoredObject<P::Body>>, StoreError> {
-        let result = request.wait_for_effect().await.map(|()| self.inspect_object(key));
+        request.shards = ShardSet::from_key(key);
+        let result = self.wait_for_effect(&mut request).await.map(|()| self.inspect_object(key));
         let object = result.as_ref().ok().and_then(Option::as_ref);
         self.respond(&request, object.map_or(0, |object| get_download_size(object.size))).await?;
         result
@@ -326,10 +354,10 @@ impl<P: Persistence> SimulatedStore<P> {
     /// Completes a LIST.
     pub async fn list(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
         selection: &ListRequest,
     ) -> Result<CatalogPage, StoreError> {
-        let result = request.wait_for_effect().await.map(|()| {
+        let result = self.wait_for_effect(&mut request).await.map(|()| {
             let state = &mut *self.state.lock();
             state.catalog.list_page(selection, convert_milliseconds(state.profile.listing_lag_ms))
         });
@@ -355,7 +383,7 @@ impl<P: Persistence> SimulatedStore<P> {
     /// Runs `apply` at the effect time in a task of the store, which outlives the client.
     async fn run_write<T: Send + 'static>(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
         apply: impl FnOnce(
             &Self,
             &mut StoreState<P::Body>,
@@ -369,7 +397,7 @@ impl<P: Persistence> SimulatedStore<P> {
         // The task must not belong to a simulated process, which could be paused or killed.
         #[allow(clippy::disallowed_methods)]
         let task = tokio::spawn(async move {
-            let admission = request.wait_for_effect().await;
+            let admission = store.wait_for_effect(&mut request).await;
             let effect = apply(&store, &mut store.state.lock(), &request, admission);
             let result = match effect {
                 Ok((output, replaced)) => (store.persistence.flush(replaced).await)
@@ -389,6 +417,25 @@ impl<P: Persistence> SimulatedStore<P> {
             }
         }
         result
+    }
+
+    async fn wait_for_effect(&self, request: &mut Request) -> Result<(), StoreError> {
+        wait_until(request.effect_time).await;
+        if self.wait_for_shards(request.shards).await {
+            request.effect_time = Instant::now();
+        }
+        request.plan.rejection.map_or(Ok(()), Err)
+    }
+
+    /// Waits until none of `shards` is stalled, and returns whether one was.
+    async fn wait_for_shards(&self, shards: ShardSet) -> bool {
+        let is_stalled = self.stalled_shards.borrow().intersects(shards);
+        if is_stalled {
+            let mut receiver = self.stalled_shards.subscribe();
+            // The sender is a field of `self`, so the channel cannot close.
+            let _ = receiver.wait_for(|stalled| !stalled.intersects(shards)).await;
+        }
+        is_stalled
     }
 
     fn apply_change(
@@ -414,6 +461,7 @@ impl<P: Persistence> SimulatedStore<P> {
         let end_time = start_time + request.get_transfer_time(download_size);
         wait_until(if end_time - start_time > MAX_UNREPORTED_TIME { start_time } else { end_time })
             .await;
+        self.wait_for_shards(request.shards).await;
         if download_size > 0 && self.is_receiving(&request.client) {
             TransferProgress::get_current().set_awaiting_response(false);
             request.report_transfer(download_size, start_time..end_time);

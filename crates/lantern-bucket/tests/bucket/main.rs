@@ -3,6 +3,7 @@
 mod listing;
 mod progress;
 mod scheduling;
+mod stalled_shards;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 

@@ -3,14 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{ClockSample, RequestConditions, TenantName, TenantOperation};
-use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_bucket::{FaultProfile, MemoryBucket, simulated::ShardSet};
 use lantern_cluster::{MemoryNetwork, PeerTransport};
+use lantern_contention::{Contention, HostSchedule};
+use lantern_log::{format::decode_manifest, get_manifest_key};
 use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
 use lantern_runtime::{Runtime, SimulatedProcess, Timestamp};
 use lantern_scheduler::Class;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, sleep_until},
+};
 
 pub const LAYOUTS: [Layout; 2] = [Layout::Dedicated, Layout::Shared];
 
@@ -47,6 +52,8 @@ pub struct TestCluster {
     /// Adds faults to the transports of those nodes.
     pub wrap_transport: fn(Arc<dyn PeerTransport>) -> Arc<dyn PeerTransport>,
     nodes: Arc<Mutex<BTreeMap<usize, TestNode>>>,
+    /// The starvation of each host, which also applies to a node that restarts there.
+    starved_hosts: Arc<Mutex<BTreeMap<usize, HostSchedule>>>,
 }
 
 pub fn get_address(index: usize) -> String {
@@ -87,6 +94,7 @@ impl TestCluster {
             stalled_read_classes: &[],
             wrap_transport: |transport| transport,
             nodes: Arc::default(),
+            starved_hosts: Arc::default(),
         };
         cluster.start_nodes(0..node_count).await;
         // Otherwise the first daily sweep would hide the leaks of every other collection.
@@ -106,6 +114,9 @@ impl TestCluster {
         let process = SimulatedProcess::new(seed);
         process.set_poll_time(self.poll_time);
         process.set_unix_time(self.runtime.get_unix_time());
+        if let Some(host) = self.starved_hosts.lock().get(&index) {
+            process.start_starvation(host.starvation, seed);
+        }
         let runtime = process.get_runtime();
         let mut store = self.store.create_client(&seed.to_string());
         if self.has_date_header {
@@ -154,6 +165,62 @@ impl TestCluster {
         assert_eq!(process.get_panic_messages(), Vec::<String>::new());
         process.kill();
         self.network.remove_listener(&get_address(index));
+    }
+
+    /// Starves the host `index` until [`Self::stop_starvation`].
+    pub fn start_starvation(&self, index: usize, host: HostSchedule) {
+        self.starved_hosts.lock().insert(index, host);
+        self.get_node(index).process.start_starvation(host.starvation, host.seed);
+    }
+
+    pub fn stop_starvation(&self, index: usize) {
+        self.starved_hosts.lock().remove(&index);
+        self.get_node(index).process.stop_starvation();
+    }
+
+    /// Stalls the bucket's shards `indexes`, out of 20, and returns when they have resumed.
+    pub async fn stall_shards(&self, indexes: impl IntoIterator<Item = usize>, duration: Duration) {
+        self.store.set_stalled_shards(indexes.into_iter().collect());
+        sleep(duration).await;
+        self.store.set_stalled_shards(ShardSet::EMPTY);
+    }
+
+    /// Applies the whole fault `contended`, and returns at its end. The owner of `largest_tenant`
+    /// crashes, and this returns its index.
+    pub async fn run_contention(&self, contention: Contention, largest_tenant: &str) -> usize {
+        let start_time = Instant::now();
+        for index in 0..contention.host_count {
+            self.start_starvation(index, contention.get_host_schedule(index));
+        }
+        let starve_hosts = async {
+            sleep(contention.duration).await;
+            (0..contention.host_count).for_each(|index| self.stop_starvation(index));
+        };
+        let pause_shards = async {
+            for change in contention.list_shard_changes() {
+                sleep_until(start_time + change.time).await;
+                self.store.set_stalled_shards(change.stalled_shards);
+            }
+        };
+        let crash_owner = async {
+            let period = contention.get_crash_period();
+            sleep_until(start_time + period.start).await;
+            let index = self.find_owner(largest_tenant).expect("largest_tenant has no owner");
+            self.kill_node(index);
+            sleep_until(start_time + period.end).await;
+            self.start_node(index).await;
+            index
+        };
+        let ((), (), crashed_index) = tokio::join!(biased; starve_hosts, pause_shards, crash_owner);
+        crashed_index
+    }
+
+    /// Returns the index of the node that the manifest of `tenant` names, without a request.
+    pub fn find_owner(&self, tenant: &str) -> Option<usize> {
+        let tenant = TenantName::new(tenant).unwrap();
+        let bytes = self.store.inspect_object(&get_manifest_key(&tenant))?;
+        let owner = decode_manifest(&tenant, &bytes).unwrap().owner?;
+        Some(owner.address["node".len()..].parse().unwrap())
     }
 
     pub async fn drain_and_stop_node(&self, index: usize) {

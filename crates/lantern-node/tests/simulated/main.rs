@@ -3,6 +3,7 @@
 mod admission;
 mod caches;
 mod captured_log;
+mod cascade;
 mod cold_commits;
 mod erasure;
 mod expired_writes;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
-use lantern_bucket::{Bucket, Condition, ErrorKind, ListRequest, Priority};
+use lantern_bucket::{Bucket, Condition, ErrorKind, ListRequest, Priority, simulated::ShardSet};
 use lantern_runtime::Runtime;
 use lantern_s3sim::Server;
 use serde_json::{Value, json};
@@ -122,6 +122,8 @@ async fn settings_of_an_access_key_overlay_the_common_ones() {
         (json!({"listing_lag_ms": 1, "throtle_probability": 1}), "throtle_probability"),
         (json!({"throttle_probability": 2}), "throttle_probability"),
         (json!({"unreachable": 1}), "unreachable"),
+        (json!({"stalled_shards": [20]}), "stalled_shards"),
+        (json!({"access_key": "a", "stalled_shards": [0]}), "stalled_shards"),
     ] {
         let (status, reply) = call_admin(&server, "PUT", "profile", change).await;
         assert!(status == 400 && reply["error"].as_str().unwrap().contains(cause), "{reply}");
@@ -163,6 +165,22 @@ async fn each_fault_reaches_only_its_access_key() {
 async fn each_fault_passes_through_a_gateway() {
     let (gateway, _shards) = start_sharded_simulator().await;
     check_faults(gateway, true).await;
+}
+
+#[tokio::test]
+async fn stalled_shards_hold_their_keys_until_they_resume() {
+    let (gateway, _shards) = start_sharded_simulator().await;
+    let backend = connect_to_simulator(&gateway, "client");
+    let get_shard = |key| ShardSet::from_key(&format!("lantern/a/prefix/{key}"));
+    assert_ne!(get_shard("stalled"), get_shard("healthy"));
+    let indexes = Vec::from_iter(get_shard("stalled").iterate_indexes());
+    change_profile(&gateway, json!({"stalled_shards": indexes})).await;
+    let mut stalled_put = backend.put("stalled", "value".into(), Condition::Absent);
+    assert!(tokio::time::timeout(Duration::from_millis(200), &mut stalled_put).await.is_err());
+    backend.put("healthy", "value".into(), Condition::Absent).await.unwrap();
+    assert_eq!(call_admin(&gateway, "GET", "stats", Value::Null).await.1["object_count"], 1);
+    change_profile(&gateway, json!({"stalled_shards": []})).await;
+    stalled_put.await.unwrap();
 }
 
 async fn check_faults(server: Server, is_sharded: bool) {
