@@ -364,7 +364,7 @@ async fn field_that_only_a_tagged_schema_has_reaches_readers_and_shards() {
     assert_eq!(get_version(&query_snapshot(&early_reader, &mut early_feed).await), 5);
 
     // The first reader gets the schema in a record, and the second one in a checkpoint.
-    owner.tenant.update_schema(&parse(json!({"text": {"added": {}}}))).await.unwrap();
+    owner.tenant.update_schema(parse(json!({"text": {"added": {}}}))).await.unwrap();
     assert_eq!(get_version(&query_snapshot(&early_reader, &mut early_feed).await), 6);
     owner.tenant.checkpoint().await.unwrap();
     let late_reader = Reader::new(&owner, TenantOptions::default());
