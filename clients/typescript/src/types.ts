@@ -188,12 +188,24 @@ export interface PositionResponse {
   position: number;
 }
 
+export interface ReadCounts {
+  rows_read: number;
+  runs_read: number;
+  cache_hits: number;
+  cache_misses: number;
+  bucket_reads: number;
+  codes_scanned: number;
+  fine_codes_read: number;
+  vectors_read: number;
+  scan_fallbacks: number;
+}
+
 export interface Explanation {
   total_ms: number;
   queue_ms: number;
   stages_ms: Record<string, number>;
   /** Absent under a top-level `filter`. */
-  counts?: Record<"rows_read" | "runs_read" | "cache_hits" | "cache_misses" | "bucket_reads", number>;
+  counts?: ReadCounts;
 }
 
 export interface QueryResponse<Queries extends readonly Query[]> extends PositionResponse {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The times and the reads of a query request, on the node that executed it.
+/// The times of a query request on the node that executed it, and its reads there and on shards.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub total_ms: f64,
@@ -31,4 +31,16 @@ pub struct ReadCounts {
     pub cache_misses: u64,
     /// The GETs that the request started. It may also have waited for those of other requests.
     pub bucket_reads: u64,
+    /// The coarse codes of the vector lists that were scanned, including those of rows that are not allowed.
+    #[serde(default)]
+    pub codes_scanned: u64,
+    /// The fine codes that were compared with a query vector.
+    #[serde(default)]
+    pub fine_codes_read: u64,
+    /// The stored vectors that were read for an exact distance.
+    #[serde(default)]
+    pub vectors_read: u64,
+    /// The vector scans that could not skip most lists. Each shard has a scan of its own.
+    #[serde(default)]
+    pub scan_fallbacks: u64,
 }

@@ -3,6 +3,7 @@
 use futures::future::try_join;
 use lantern_api::{ApiError, ID_FIELD, QueryResult, ResultRow, SearchQuery};
 use lantern_run::Row;
+use lantern_scheduler::Counter;
 use lantern_snapshot::RowLocation;
 use lantern_threshold::Threshold;
 
@@ -116,7 +117,11 @@ pub(crate) async fn run_search(
         result.tenant.iter().for_each(|name| size.add_text(name.as_str()));
         result.distance = match &fused_vector {
             Some((field, vector)) => find_key(location)
-                .or_else(|| Some(vector.compute_key(row.get_vector(field.id)?)))
+                .or_else(|| {
+                    let stored_vector = row.get_vector(field.id)?;
+                    Counter::Vectors.add_count(1);
+                    Some(vector.compute_key(stored_vector))
+                })
                 .map(|key| vector.convert_to_distance(key)),
             None => query.vector.is_some().then_some(0.0 - score),
         };

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use lantern_api::ReadCounts;
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
@@ -29,10 +30,14 @@ pub enum Counter {
     Blocks,
     CacheMisses,
     BucketReads,
+    CoarseCodes,
+    FineCodes,
+    Vectors,
+    ScanFallbacks,
 }
 
 impl Counter {
-    const COUNT: usize = Self::BucketReads as usize + 1;
+    const COUNT: usize = Self::ScanFallbacks as usize + 1;
 
     /// Adds `count` to this counter of the current profile.
     #[inline]
@@ -40,7 +45,7 @@ impl Counter {
         let _ = CURRENT_PROFILE.try_with(|profile| {
             // Only one task writes, so this needs no atomic addition.
             let counter = &profile.counters[self as usize];
-            counter.store(counter.load(Relaxed) + count as u64, Relaxed);
+            counter.store(counter.load(Relaxed).saturating_add(count as u64), Relaxed);
         });
     }
 }
@@ -112,7 +117,7 @@ impl Profile {
     }
 
     /// Makes this the current profile while `future` runs or is dropped.
-    pub fn attach_to<F: Future>(
+    pub fn attach_to<F: Future + ?Sized>(
         self: Arc<Self>,
         mut future: Pin<Box<F>>,
     ) -> impl Future<Output = F::Output> {
@@ -139,8 +144,40 @@ impl Profile {
             .unwrap_or_else(|| self.runtime.now().saturating_sub(self.creation_time))
     }
 
-    pub fn get_count(&self, counter: Counter) -> u64 {
-        self.counters[counter as usize].load(Relaxed)
+    pub fn get_counts(&self) -> ReadCounts {
+        let get_count = |counter: Counter| self.counters[counter as usize].load(Relaxed);
+        ReadCounts {
+            rows_read: get_count(Counter::Rows),
+            runs_read: get_count(Counter::Runs),
+            cache_hits: get_count(Counter::Blocks).saturating_sub(get_count(Counter::CacheMisses)),
+            cache_misses: get_count(Counter::CacheMisses),
+            bucket_reads: get_count(Counter::BucketReads),
+            codes_scanned: get_count(Counter::CoarseCodes),
+            fine_codes_read: get_count(Counter::FineCodes),
+            vectors_read: get_count(Counter::Vectors),
+            scan_fallbacks: get_count(Counter::ScanFallbacks),
+        }
+    }
+
+    /// Returns the counts of the current profile, or zeros if there is none.
+    pub fn get_current_counts() -> ReadCounts {
+        CURRENT_PROFILE.try_with(|profile| profile.get_counts()).unwrap_or_default()
+    }
+
+    /// Adds the `counts` of a shard to the current profile, except for the runs, which it has already.
+    pub fn add_shard_counts(counts: ReadCounts) {
+        for (counter, count) in [
+            (Counter::Rows, counts.rows_read),
+            (Counter::Blocks, counts.cache_hits.saturating_add(counts.cache_misses)),
+            (Counter::CacheMisses, counts.cache_misses),
+            (Counter::BucketReads, counts.bucket_reads),
+            (Counter::CoarseCodes, counts.codes_scanned),
+            (Counter::FineCodes, counts.fine_codes_read),
+            (Counter::Vectors, counts.vectors_read),
+            (Counter::ScanFallbacks, counts.scan_fallbacks),
+        ] {
+            counter.add_count(count as usize);
+        }
     }
 
     pub fn list_stages(&self) -> Vec<(&'static str, Duration)> {

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::{Explanation, Query, QueryRequest, QueryResponse, ReadCounts};
-use lantern_scheduler::{Counter, Profile, WorkContext};
+use lantern_api::{Explanation, Query, QueryRequest, QueryResponse};
+use lantern_scheduler::{Profile, WorkContext};
 
 use crate::{error::Result, scope::TenantScope};
 
@@ -52,7 +52,7 @@ impl QueryProfiler {
         async move {
             let mut response = query.await.inspect_err(|_| self.outcome = "failed")?;
             self.outcome = "answered";
-            let counts = Some(self.get_counts()).filter(|_| !self.hides_rows);
+            let counts = Some(self.profile.get_counts()).filter(|_| !self.hides_rows);
             response.explain =
                 self.is_explained.then(|| Explanation { counts, ..self.get_times() });
             Ok(response)
@@ -79,17 +79,6 @@ impl QueryProfiler {
         }
     }
 
-    fn get_counts(&self) -> ReadCounts {
-        let get_count = |counter| self.profile.get_count(counter);
-        ReadCounts {
-            rows_read: get_count(Counter::Rows),
-            runs_read: get_count(Counter::Runs),
-            cache_hits: get_count(Counter::Blocks).saturating_sub(get_count(Counter::CacheMisses)),
-            cache_misses: get_count(Counter::CacheMisses),
-            bucket_reads: get_count(Counter::BucketReads),
-        }
-    }
-
     fn admit_log_line(&self) -> bool {
         let mut log_times = self.scope.get_context().slow_query_log_times.lock();
         let now = self.scope.get_runtime().now();
@@ -108,13 +97,16 @@ impl Drop for QueryProfiler {
             return;
         }
         let Explanation { total_ms, queue_ms, stages_ms, .. } = self.get_times();
-        let ReadCounts { rows_read, runs_read, cache_hits, cache_misses, bucket_reads } =
-            self.get_counts();
+        let counts = self.profile.get_counts();
         let (queries, stages_ms) = (self.query_types.join(","), serde_json::json!(stages_ms));
         tracing::warn!(
             tenant = %self.scope.get_tenant(), queries, outcome = self.outcome,
             total_ms, queue_ms, %stages_ms,
-            rows_read, runs_read, cache_hits, cache_misses, bucket_reads,
+            rows_read = counts.rows_read, runs_read = counts.runs_read,
+            cache_hits = counts.cache_hits, cache_misses = counts.cache_misses,
+            bucket_reads = counts.bucket_reads, codes_scanned = counts.codes_scanned,
+            fine_codes_read = counts.fine_codes_read, vectors_read = counts.vectors_read,
+            scan_fallbacks = counts.scan_fallbacks,
             "slow query"
         );
     }

@@ -297,6 +297,10 @@ class ReadCounts(TypedDict):
     cache_hits: int
     cache_misses: int
     bucket_reads: int
+    codes_scanned: int
+    fine_codes_read: int
+    vectors_read: int
+    scan_fallbacks: int
 
 
 class Explanation(TypedDict):

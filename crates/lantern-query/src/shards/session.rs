@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use lantern_api::limits::MAX_QUERY_COUNT;
 use lantern_api::{ApiError, ErrorCode, TextQuery, VectorQuery};
 use lantern_run::VectorField;
-use lantern_scheduler::{MemoryAccount, yield_after_steps};
+use lantern_scheduler::{MemoryAccount, Profile, yield_after_steps};
 use lantern_snapshot::Snapshot;
 use lantern_threshold::record_steps;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -158,7 +158,9 @@ impl<'a> SessionState<'a> {
     }
 
     async fn answer_call(&self, PhaseCall { request, vector_field_ids, mut reply }: PhaseCall) {
-        let phase = self.run_request(&request, vector_field_ids.as_ref());
+        // The reply has the counts of this profile.
+        let profile = Profile::new(self.snapshot.get_store().runtime.clone());
+        let phase = profile.attach_to(self.run_request(&request, vector_field_ids.as_ref()));
         let result = tokio::select! {
             biased;
             () = reply.closed() => return,

@@ -9,13 +9,13 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, Comparison, Condition, ErrorCode, Filter, NodeSet, Position, Reachable, TextQuery,
-    VectorQuery, estimate_parsed_bytes, parse_json,
+    ApiError, Comparison, Condition, ErrorCode, Filter, NodeSet, Position, Reachable, ReadCounts,
+    TextQuery, VectorQuery, estimate_parsed_bytes, parse_json,
 };
 use lantern_index::text::FieldStatistics;
 use lantern_index::vector::Candidate;
 use lantern_run::{FieldId, Row, VectorField};
-use lantern_scheduler::{MemoryAccount, Reservation, attach_guard};
+use lantern_scheduler::{MemoryAccount, Profile, Reservation, attach_guard};
 use lantern_snapshot::RowLocation;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -448,6 +448,9 @@ pub(super) struct WirePrepareReply {
     text_statistics: WireStatistics,
     /// The fields of each [`Candidate`], in the order of their declaration. The third is unused.
     vector_candidates: Vec<(u32, u32, u32, bool, f64, f64)>,
+    /// What the phase has read. Releases before 0.5.0 omit it.
+    #[serde(default)]
+    counts: ReadCounts,
 }
 
 impl WirePrepareReply {
@@ -462,10 +465,12 @@ impl WirePrepareReply {
             passed_rows: passed_rows.collect(),
             text_statistics: WireStatistics::new(&reply.text_statistics),
             vector_candidates: reply.vector_candidates.into_iter().map(encode_candidate).collect(),
+            counts: Profile::get_current_counts(),
         }
     }
 
     pub fn decode(self, shard: &Shard) -> Result<PrepareReply, ApiError> {
+        Profile::add_shard_counts(self.counts);
         let passed_rows = self.passed_rows.into_iter().map(|(index, ordinal)| {
             Ok(RowLocation { part_index: shard.decode_part_index(index)?, ordinal })
         });
@@ -489,16 +494,21 @@ pub(super) struct WireScoreReply {
     text_hits: Vec<(usize, u32, f64)>,
     max_inexact_score: f64,
     vector_keys: Vec<f64>,
+    /// What the phase has read. Releases before 0.5.0 omit it.
+    #[serde(default)]
+    counts: ReadCounts,
 }
 
 impl WireScoreReply {
     pub fn new(ScoreReply { text_hits, max_inexact_score, vector_keys }: ScoreReply) -> Self {
         let text_hits = text_hits.iter().map(|hit| (hit.part_index, hit.ordinal, hit.score));
-        Self { text_hits: text_hits.collect(), max_inexact_score, vector_keys }
+        let counts = Profile::get_current_counts();
+        Self { text_hits: text_hits.collect(), max_inexact_score, vector_keys, counts }
     }
 
     pub fn decode(self, shard: &Shard) -> Result<ScoreReply, ApiError> {
-        let Self { text_hits, max_inexact_score, vector_keys } = self;
+        let Self { text_hits, max_inexact_score, vector_keys, counts } = self;
+        Profile::add_shard_counts(counts);
         let decode_hit =
             |(index, ordinal, score)| Ok(Hit::new(shard.decode_part_index(index)?, ordinal, score));
         let text_hits = text_hits.into_iter().map(decode_hit).collect::<Result<_, ApiError>>()?;
@@ -513,6 +523,9 @@ type WireRow = (String, Position, Bytes, Vec<(FieldId, Bytes)>);
 pub(super) struct WireFetchReply {
     ids: Vec<String>,
     rows: Vec<WireRow>,
+    /// What the phase has read. Releases before 0.5.0 omit it.
+    #[serde(default)]
+    counts: ReadCounts,
 }
 
 impl WireFetchReply {
@@ -524,11 +537,13 @@ impl WireFetchReply {
             (row.id.to_string(), row.version, row.fields.clone(), vectors.collect())
         };
         let ids = reply.ids.into_iter().map(String::from).collect();
-        Self { ids, rows: reply.rows.iter().map(encode_row).collect() }
+        let rows = reply.rows.iter().map(encode_row).collect();
+        Self { ids, rows, counts: Profile::get_current_counts() }
     }
 
     /// Each row keeps `reservation` alive.
     pub fn decode(self, reservation: &Arc<Reservation>) -> FetchReply {
+        Profile::add_shard_counts(self.counts);
         let decode_row = |(id, version, fields, vectors): WireRow| {
             Arc::new(Row::new(
                 id,

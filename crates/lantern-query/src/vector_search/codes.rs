@@ -16,7 +16,7 @@ use lantern_index::vector::{
     Candidate, Cascade, CoarseList, FineMatch, ListScan, Quantizer, RunQuery, Screen, Shortlist,
 };
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, VectorField};
-use lantern_scheduler::{StageTimer, yield_if_due};
+use lantern_scheduler::{Counter, StageTimer, yield_if_due};
 use lantern_snapshot::RowLocation;
 use lantern_threshold::Threshold;
 use tokio::sync::SetOnce;
@@ -98,6 +98,8 @@ pub(super) struct CodeScan<'a> {
     distant_rows: Vec<RowLocation>,
     /// It is stopped while the scan waits for the text side.
     timer: Option<StageTimer>,
+    /// The number of vectors in the lists that the cascade has got.
+    scanned_code_count: usize,
 }
 
 /// Returns the rows that may be among the nearest `limit`, by ascending key. They come from the codes of
@@ -155,6 +157,7 @@ pub(super) async fn scan_codes(
         pending_restriction: selector.map(|selector| (selector, limit)),
         distant_rows: Vec::new(),
         timer: Some(timer),
+        scanned_code_count: 0,
         runs: Vec::with_capacity(indexes.len()),
         memory_parts: Vec::new(),
         cascade,
@@ -196,8 +199,13 @@ pub(super) async fn scan_codes(
     });
     scan.scan_lists(lists).await?;
     scan.scan_round().await?;
+    let first_round_code_count = scan.scanned_code_count;
     scan.runs.iter_mut().for_each(RunScan::plan_second_round);
     scan.scan_round().await?;
+    Counter::CoarseCodes.add_count(scan.scanned_code_count);
+    let stored_code_count: usize = indexes.iter().map(|(_, index)| index.get_vector_count()).sum();
+    let second_round_code_count = scan.scanned_code_count - first_round_code_count;
+    Counter::ScanFallbacks.add_count((second_round_code_count > stored_code_count / 2).into());
     let mut candidates = std::mem::take(scan.shortlist.sort_candidates());
     candidates.retain(|row| scan.distant_rows.binary_search(&get_location(row)).is_err());
     Ok(candidates)
@@ -249,6 +257,7 @@ impl<'a> CodeScan<'a> {
                 continue;
             }
             vector_count += list.scan.codes.get_vector_count();
+            self.scanned_code_count += list.scan.codes.get_vector_count();
             if list.screen.is_none() {
                 list.update_screen(threshold);
             }
@@ -289,6 +298,7 @@ impl<'a> CodeScan<'a> {
         matches: &[FineMatch],
         output: Option<&mut Shortlist>,
     ) -> Result<(), RunError> {
+        Counter::FineCodes.add_count(matches.len());
         let Self { runs, memory_parts, cascade, shortlist, .. } = self;
         let shortlist = output.unwrap_or(shortlist);
         let mut refine = |matches: &[FineMatch], codes: &[&[u8]]| {

@@ -8,7 +8,7 @@ use lantern_api::{ApiError, VectorQuery};
 use lantern_index::vector::{Candidate, QueryVector, Shortlist};
 use lantern_run::vector::VectorIndex;
 use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{Counter, yield_if_due};
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 
@@ -164,6 +164,7 @@ impl<'a> VectorSearch<'a> {
         &self,
         vectors: &[Option<impl AsRef<[u8]>>],
     ) -> Result<Vec<f64>, RunError> {
+        Counter::Vectors.add_count(vectors.len());
         let keys: Option<_> = self.query.compute_keys(vectors).into_iter().collect();
         keys.ok_or(MISSING_VECTOR)
     }
@@ -175,6 +176,7 @@ impl<'a> VectorSearch<'a> {
         caches_fields: bool,
         options: ReadOptions,
     ) -> Result<Vec<Option<f64>>, RunError> {
+        Counter::Vectors.add_count(locations.len());
         let mut reads = Vec::new();
         for group in locations.chunk_by(|left, right| left.part_index == right.part_index) {
             reads.push(self.find_part_keys(group, caches_fields, options));

@@ -5,6 +5,7 @@ use lantern_index::vector::{
     Candidate, FineMatch, ListQuery, ListScan, RowCode, RunQuery, Selection, Shortlist,
 };
 use lantern_run::{MemoryPart, TenantSchema, VectorField};
+use lantern_scheduler::Counter;
 use lantern_threshold::Threshold;
 
 use super::codes::{AllowedRows, PendingList};
@@ -61,7 +62,9 @@ impl<'a> MemoryScan<'a> {
                 Candidate { part_index: self.allowed.part_index, ..Candidate::default() };
             let prepare_query = || self.query.prepare_list(&self.query.measure_list(0));
             let fine_query = fine_query.get_or_insert_with(prepare_query);
-            fine_query.scan_row_codes(&self.find_codes(ordinals), template, shortlist);
+            let codes = self.find_codes(ordinals);
+            Counter::FineCodes.add_count(codes.len());
+            fine_query.scan_row_codes(&codes, template, shortlist);
         }
     }
 

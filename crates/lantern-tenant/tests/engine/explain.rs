@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use lantern_api::ReadCounts;
 use lantern_threshold::{Shrinking, ShrunkThresholds};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use serde_json::json;
 
+use crate::model::shards::RandomShards;
 use crate::support::{Owner, remove_nulls, upsert};
+use crate::vector_data::*;
 
 #[lantern_virtual_time::test]
 async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() {
@@ -44,6 +49,50 @@ async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() 
     assert_eq!(owner.query(request.clone()).await.unwrap().explain.unwrap().counts, None);
     request["explain"] = false.into();
     assert_eq!(owner.query(request).await.unwrap().explain, None);
+}
+
+async fn explain_vector_search(owner: &Owner, query: &[f32], is_exact: bool) -> ReadCounts {
+    let mut search = create_vector_search(query, 10);
+    search["vector"]["exact"] = is_exact.into();
+    let response = owner.query(json!({"explain": true, "queries": [search]})).await.unwrap();
+    response.explain.unwrap().counts.unwrap()
+}
+
+#[lantern_virtual_time::test]
+async fn explain_counts_codes_vectors_and_fallbacks_also_on_shards() {
+    const ROW_COUNT: u64 = 10_000;
+    let random = &mut StdRng::seed_from_u64(1);
+    let centers = sample_centers(random, 20, 64);
+    // The larger deviation hides the clusters, so that no list can be skipped.
+    for (deviation, expected_fallback_count) in [(0.1, 0), (100.0, 1)] {
+        let row_centers = centers.iter().cycle().take(ROW_COUNT as usize);
+        let rows =
+            Vec::from_iter(row_centers.map(|center| sample_vector(random, center, deviation)));
+        let owner = create_vector_owner(64, "cosine").await;
+        write_vectors(&owner, "", &rows).await;
+        owner.tenant.compact().await.unwrap();
+        let counts = explain_vector_search(&owner, &centers[0], false).await;
+        assert_eq!(counts.scan_fallbacks, expected_fallback_count, "{counts:?}");
+        assert_eq!(counts.codes_scanned == ROW_COUNT, expected_fallback_count == 1, "{counts:?}");
+        assert!((10..counts.fine_codes_read).contains(&counts.vectors_read), "{counts:?}");
+        assert!(counts.fine_codes_read < counts.codes_scanned, "{counts:?}");
+        let exact_counts = explain_vector_search(&owner, &centers[0], true).await;
+        assert_eq!((exact_counts.codes_scanned, exact_counts.vectors_read), (0, ROW_COUNT));
+
+        owner.context.set_shard_router(RandomShards::for_all_parts(&owner));
+        let shard_counts = explain_vector_search(&owner, &centers[0], false).await;
+        let ReadCounts { runs_read, codes_scanned, fine_codes_read, scan_fallbacks, .. } = counts;
+        let expected = ReadCounts {
+            runs_read,
+            codes_scanned,
+            fine_codes_read,
+            vectors_read: counts.vectors_read,
+            scan_fallbacks,
+            ..shard_counts
+        };
+        assert_eq!(shard_counts, expected);
+        assert!(shard_counts.bucket_reads > 0 && shard_counts.rows_read >= 10, "{shard_counts:?}");
+    }
 }
 
 #[lantern_virtual_time::test]

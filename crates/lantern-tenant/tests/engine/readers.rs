@@ -324,7 +324,8 @@ async fn reader_applies_search_options_and_leaves_pages_to_the_owner() {
         reader.replicas.execute_query(&tenant, position, parse(request.clone()), Ok).await.unwrap();
     assert_eq!(expected[0].rows.as_ref().unwrap().len(), 3);
     assert_eq!(json!(response.results), json!(expected));
-    assert!(response.explain.unwrap().counts.unwrap().rows_read >= 3);
+    let counts = response.explain.unwrap().counts.unwrap();
+    assert!(counts.rows_read >= 3 && counts.vectors_read >= 3, "{counts:?}");
     request["queries"][0]["offset"] = 0.into();
     assert!(owner.tenant.delegate_query(&parse(request)).is_none());
 }
