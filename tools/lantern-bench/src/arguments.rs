@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::faults::{FaultKind, Victim};
-use crate::load::{Traffic, TrafficPattern};
+use crate::load::{Traffic, TrafficPattern, VectorDistribution};
 use crate::workload::{FULL_NODE_COUNT, ScaledLimits, WorkloadName};
 
 /// The size of the bulk-loaded tenant, in caches of one node.
@@ -75,6 +75,9 @@ pub struct LoadArguments {
     pub bulk_rows: Option<u32>,
     #[arg(long, value_enum, default_value = "zipf")]
     pub traffic: TrafficPattern,
+    /// The distribution of the vectors of chunks and queries.
+    #[arg(long, value_enum, default_value = "clustered")]
+    pub vectors: VectorDistribution,
     /// The exponent of Zipf's law [default: 1, and 1.4 for a local `customer`].
     #[arg(long)]
     pub skew: Option<f64>,
@@ -221,6 +224,8 @@ pub struct Settings {
     pub preload_row_count: u64,
     pub bulk_row_count: u32,
     pub traffic: TrafficPattern,
+    #[serde(default)]
+    pub vectors: VectorDistribution,
     pub skew: f64,
     pub seed: u64,
     pub duration_seconds: f64,
@@ -325,6 +330,7 @@ impl BenchArguments {
                 .unwrap_or((defaults.full_row_count * share).round() as u64),
             bulk_row_count: load.bulk_rows.unwrap_or(defaults.bulk_row_count),
             traffic: load.traffic,
+            vectors: load.vectors,
             skew: load.skew.unwrap_or(defaults.skew),
             seed,
             duration_seconds: load.duration.unwrap_or(defaults.duration_seconds),

@@ -11,7 +11,7 @@
 
 mod counter;
 #[allow(dead_code)]
-#[path = "../../src/load/dataset.rs"]
+#[path = "../../src/load/dataset/mod.rs"]
 mod dataset;
 
 use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
@@ -59,6 +59,8 @@ struct Arguments {
     skip_recall: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[arg(long, value_enum, default_value = "clustered")]
+    vectors: dataset::VectorDistribution,
 }
 
 struct Process {
@@ -148,12 +150,12 @@ impl Workload {
     /// Half of the searches have a filter that keeps an eighth of the rows.
     fn generate_search(&mut self, is_vector_only: bool) -> Value {
         let mut vector = Vec::new();
-        append_base64_vector(&self.dataset.generate_vector(&mut self.random), &mut vector);
+        let query = self.dataset.generate_query(&mut self.random);
+        append_base64_vector(&query.vector, &mut vector);
         let vector = json!({"field": "embedding", "value": String::from_utf8_lossy(&vector)});
         let mut search = json!({"type": "search", "vector": vector});
         if !is_vector_only {
-            let text = self.dataset.generate_query_text(&mut self.random);
-            search["text"] = json!({"field": "body", "query": text});
+            search["text"] = json!({"field": "body", "query": query.text});
         }
         if self.random.random() {
             let group = format!("group-{}", self.random.random_range(0..GROUP_COUNT));
@@ -225,7 +227,7 @@ async fn main() -> Result<()> {
     tracing_subscriber::fmt::init();
     let store = MemoryBucket::new(FaultProfile::STANDARD, arguments.seed);
     let mut workload = Workload {
-        dataset: Dataset::new(arguments.seed, 1),
+        dataset: Dataset::new(arguments.seed, 1, arguments.vectors),
         random: SmallRng::seed_from_u64(arguments.seed),
         row_count: arguments.rows,
         write_count: 0,

@@ -58,7 +58,7 @@ impl Generator {
             live_keys: Vec::new(),
         };
         Self {
-            dataset: Dataset::new(arguments.seed, 1),
+            dataset: Dataset::new(arguments.seed, 1, arguments.vectors),
             runtime,
             random: SmallRng::seed_from_u64(arguments.seed),
             tenants: weights.iter().enumerate().map(create_tenant).collect(),
@@ -143,11 +143,12 @@ impl Generator {
 
     fn generate_hybrid_search(&mut self) -> Value {
         let mut vector = Vec::new();
-        append_base64_vector(&self.dataset.generate_vector(&mut self.random), &mut vector);
+        let query = self.dataset.generate_query(&mut self.random);
+        append_base64_vector(&query.vector, &mut vector);
         serde_json::json!({
             "type": "search",
             "vector": {"field": "embedding", "value": String::from_utf8_lossy(&vector)},
-            "text": {"field": "body", "query": self.dataset.generate_query_text(&mut self.random)},
+            "text": {"field": "body", "query": query.text},
         })
     }
 

@@ -10,7 +10,7 @@
 #![allow(clippy::disallowed_methods)]
 
 #[allow(dead_code)]
-#[path = "../../src/load/dataset.rs"]
+#[path = "../../src/load/dataset/mod.rs"]
 mod dataset;
 mod generator;
 mod report;
@@ -96,6 +96,8 @@ struct Arguments {
     freeze_rows: Option<u64>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[arg(long, value_enum, default_value = "clustered")]
+    vectors: dataset::VectorDistribution,
 }
 
 fn main() -> Result<()> {

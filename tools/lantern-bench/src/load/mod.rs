@@ -26,6 +26,7 @@ use crate::http::{RetryPolicy, Router, Workers, raise_thread_priority};
 use crate::report::{Lag, Recorder, RequestKind};
 use crate::workload::WorkloadName;
 use dataset::Dataset;
+pub use dataset::VectorDistribution;
 use documents::{BULK_BATCH_ROW_COUNT, ROWS_PER_ENTITY};
 pub use tenant::{CommitMix, Tenant};
 pub use traffic::{Traffic, TrafficPattern};
@@ -98,7 +99,7 @@ impl Driver {
             .map(create_tenant)
             .collect::<Result<_>>()?;
         Ok(Self {
-            dataset: Dataset::new(settings.seed, rand::random()),
+            dataset: Dataset::new(settings.seed, rand::random(), settings.vectors),
             settings,
             router,
             tenants,

@@ -155,9 +155,10 @@ impl Driver {
         policy: RetryPolicy,
         random: &mut SmallRng,
     ) -> bool {
+        let query = self.dataset.generate_query(random);
         let mut search = Search {
-            vector: Box::new(self.dataset.generate_vector(random)),
-            text: Some(self.dataset.generate_query_text(random)),
+            vector: Box::new(query.vector),
+            text: Some(query.text),
             filter: SearchFilter::generate(random),
             hop_count: random.random_ratio(1, 10).into(),
             permission_group: None,

@@ -72,7 +72,7 @@ impl Report {
         let settings = &self.settings;
         writeln!(
             output,
-            "Workload {}: {} commits/s and {} queries/s for {} s; {} tenants, {} traffic, {} rows preloaded; seed {}",
+            "Workload {}: {} commits/s and {} queries/s for {} s; {} tenants, {} traffic, {} rows preloaded, {} vectors; seed {}",
             format_name(settings.workload),
             format_count(settings.commit_rate + settings.hot_tenant_rate),
             format_count(settings.query_rate),
@@ -80,6 +80,7 @@ impl Report {
             HumanCount(settings.tenant_count as u64),
             format_name(settings.traffic),
             HumanCount(settings.preload_row_count),
+            format_name(settings.vectors),
             settings.seed,
         )?;
         writeln!(

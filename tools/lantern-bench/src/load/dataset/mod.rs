@@ -1,10 +1,16 @@
 //! Synthetic chunks and queries, assembled from seeded pools in a few microseconds each.
 
+mod concepts;
+
+use clap::ValueEnum;
 use lantern_check::chunk::{Chunk, ChunkFormat, EDGE_LABEL, MAX_EDGE_COUNT};
 use lantern_check::history::TransactionId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{StandardNormal, Zipf};
+use serde::{Deserialize, Serialize};
+
+use self::concepts::ConceptModel;
 
 pub const DIMENSION_COUNT: usize = 768;
 pub type Vector = [f32; DIMENSION_COUNT];
@@ -38,9 +44,29 @@ const CHECK_FIELD_BYTES: usize = 100;
 /// Two row ids and the `revision` field.
 const EDGE_BYTES: usize = 48 + EDGE_LABEL.len();
 
+/// A query has the words of this many of its vector's concepts. Its other words are unrelated.
+const QUERY_CONCEPT_COUNT: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum VectorDistribution {
+    /// Distinct topics, so that a search skips most lists. Texts are unrelated to vectors.
+    #[default]
+    Clustered,
+    /// As costly to search as embeddings of real text. Texts name the concepts of their vectors.
+    Hard,
+}
+
+pub struct HybridQuery {
+    pub vector: Vector,
+    pub text: String,
+}
+
 pub struct Dataset {
     pub format: ChunkFormat,
     seed: u64,
+    /// Under [`VectorDistribution::Hard`], it replaces the next three fields.
+    concept_model: Option<ConceptModel>,
     centroids: Vec<Vector>,
     directions: Vec<Vector>,
     noise: Vec<f32>,
@@ -90,7 +116,7 @@ fn generate_attributes(version: ChunkVersion, random: &mut SmallRng) -> String {
 }
 
 impl Dataset {
-    pub fn new(seed: u64, run_id: u16) -> Self {
+    pub fn new(seed: u64, run_id: u16, distribution: VectorDistribution) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let scale = (DIMENSION_COUNT as f32).sqrt().recip();
         let mut draw = || scale * random.sample::<f32, _>(StandardNormal);
@@ -115,10 +141,43 @@ impl Dataset {
             text.extend_from_slice(vocabulary[random.sample(word_ranks) as usize - 1].as_bytes());
         }
         let format = ChunkFormat { run_id, dimension_count: DIMENSION_COUNT };
-        Self { format, seed, centroids, directions, noise, vocabulary, word_ranks, text }
+        let concept_model =
+            (distribution == VectorDistribution::Hard).then(|| ConceptModel::new(&mut random));
+        Self {
+            format,
+            seed,
+            concept_model,
+            centroids,
+            directions,
+            noise,
+            vocabulary,
+            word_ranks,
+            text,
+        }
     }
 
     pub fn generate_vector(&self, random: &mut SmallRng) -> Vector {
+        self.generate_vector_with_concepts(random, &mut Vec::new())
+    }
+
+    /// See [`ConceptModel::generate_vector`]. A clustered vector has no concepts.
+    fn generate_vector_with_concepts(
+        &self,
+        random: &mut SmallRng,
+        concept_indexes: &mut Vec<usize>,
+    ) -> Vector {
+        match &self.concept_model {
+            Some(model) => model.generate_vector(random, concept_indexes),
+            None => self.generate_clustered_vector(random),
+        }
+    }
+
+    /// The rarest words name the concepts, so that few texts have one by chance.
+    fn get_concept_word(&self, concept_index: usize) -> &str {
+        &self.vocabulary[VOCABULARY_SIZE - 1 - concept_index]
+    }
+
+    fn generate_clustered_vector(&self, random: &mut SmallRng) -> Vector {
         let topic = random.random_range(0..TOPIC_COUNT);
         let mut vector = self.centroids[topic];
         let stride = [1, 5, 7, 11, 13][topic / DIRECTION_COUNT];
@@ -159,14 +218,20 @@ impl Dataset {
         output: &mut Vec<u8>,
     ) -> usize {
         let mut random = self.create_random(version);
-        let vector = &self.generate_vector(&mut random);
-        let text = &[(); TEXT_PIECE_COUNT].map(|()| {
+        let mut concept_indexes = Vec::new();
+        let vector = &self.generate_vector_with_concepts(&mut random, &mut concept_indexes);
+        let text = &mut [(); TEXT_PIECE_COUNT].map(|()| {
             let skip_to_space = |offset: usize| {
                 offset + self.text[offset..].iter().position(|byte| *byte == b' ').unwrap_or(0)
             };
             let start = random.random_range(0..TEXT_POOL_BYTES - 2 * TEXT_PIECE_BYTES);
             &self.text[skip_to_space(start)..skip_to_space(start + TEXT_PIECE_BYTES)]
         });
+        let concept_words = concept_indexes.iter().map(|&index| self.get_concept_word(index));
+        let concept_text = String::from_iter(concept_words.flat_map(|word| [" ", word]));
+        if !concept_text.is_empty() {
+            text[0] = concept_text.as_bytes();
+        }
         let ChunkVersion { key, writer, .. } = version;
         let attributes = attributes.unwrap_or_else(|| generate_attributes(version, &mut random));
         let attributes = attributes.as_bytes();
@@ -180,14 +245,20 @@ impl Dataset {
             + targets.len() * EDGE_BYTES
     }
 
-    /// Two to four words that follow the text's distribution, without its stop words.
-    pub fn generate_query_text(&self, random: &mut SmallRng) -> String {
+    /// The text has two to four words. Those that name no concept follow the distribution of the
+    /// chunks' texts, without its stop words.
+    pub fn generate_query(&self, random: &mut SmallRng) -> HybridQuery {
+        let mut concept_indexes = Vec::new();
+        let vector = self.generate_vector_with_concepts(random, &mut concept_indexes);
+        concept_indexes.truncate(QUERY_CONCEPT_COUNT);
+        let concept_words = concept_indexes.iter().map(|&index| self.get_concept_word(index));
         let word_count = random.random_range(2..=4);
         let ranks = random.sample_iter(self.word_ranks).map(|rank| rank as usize - 1);
         let words = ranks
             .filter(|rank| *rank >= STOP_WORDS.len())
             .map(|rank| self.vocabulary[rank].as_str());
-        words.take(word_count).collect::<Vec<_>>().join(" ")
+        let text = Vec::from_iter(concept_words.chain(words).take(word_count)).join(" ");
+        HybridQuery { vector, text }
     }
 }
 
@@ -205,23 +276,43 @@ mod tests {
 
     use super::*;
 
+    const VERSION: ChunkVersion =
+        ChunkVersion { tenant_index: 3, key: 9, writer: TransactionId(5) };
+
     #[test]
     fn a_chunk_has_the_documented_sizes_and_a_reproducible_vector() {
-        let dataset = Dataset::new(1, 1);
-        let version = ChunkVersion { tenant_index: 3, key: 9, writer: TransactionId(5) };
-        let mut body = br#"{"request_id":"r","operations":["#.to_vec();
-        let data_bytes = dataset.append_chunk(version, None, &[0, 4], true, &mut body);
-        body.pop();
-        body.extend(b"]}");
-        let request: CommitRequest = parse_request(&body).unwrap();
-        let [Operation::Upsert(upsert), Operation::DeleteEdges(_), _, _] = &request.operations[..]
-        else {
-            panic!("unexpected operations {:?}", request.operations);
-        };
-        let vector = decode_vector("embedding", &upsert.fields["embedding"]).unwrap();
-        assert_eq!(vector, dataset.get_chunk_vector(version));
-        assert_ne!(vector, Dataset::new(2, 1).get_chunk_vector(version));
-        assert!((950..1100).contains(&upsert.fields["body"].as_str().unwrap().len()));
-        assert!((4300..4500).contains(&data_bytes), "{data_bytes}");
+        for &distribution in VectorDistribution::value_variants() {
+            let dataset = Dataset::new(1, 1, distribution);
+            let mut body = br#"{"request_id":"r","operations":["#.to_vec();
+            let data_bytes = dataset.append_chunk(VERSION, None, &[0, 4], true, &mut body);
+            body.pop();
+            body.extend(b"]}");
+            let request: CommitRequest = parse_request(&body).unwrap();
+            let [Operation::Upsert(upsert), Operation::DeleteEdges(_), _, _] =
+                &request.operations[..]
+            else {
+                panic!("unexpected operations {:?}", request.operations);
+            };
+            let vector = decode_vector("embedding", &upsert.fields["embedding"]).unwrap();
+            assert_eq!(vector, dataset.get_chunk_vector(VERSION));
+            assert_ne!(vector, Dataset::new(2, 1, distribution).get_chunk_vector(VERSION));
+            assert!((950..1100).contains(&upsert.fields["body"].as_str().unwrap().len()));
+            assert!((4300..4500).contains(&data_bytes), "{data_bytes}");
+        }
+    }
+
+    #[test]
+    fn only_a_hard_query_has_words_of_the_chunk_with_its_vector() {
+        for &distribution in VectorDistribution::value_variants() {
+            let dataset = Dataset::new(1, 1, distribution);
+            let query = dataset.generate_query(&mut dataset.create_random(VERSION));
+            assert_eq!(query.vector, dataset.get_chunk_vector(VERSION));
+            let mut body = Vec::new();
+            dataset.append_chunk(VERSION, None, &[], false, &mut body);
+            let body = String::from_utf8(body).unwrap();
+            let mut first_words = query.text.split(' ').take(QUERY_CONCEPT_COUNT);
+            let is_related = first_words.all(|word| body.contains(word));
+            assert_eq!(is_related, distribution == VectorDistribution::Hard, "{}", query.text);
+        }
     }
 }
