@@ -1,11 +1,8 @@
 """The systems of the comparison. Each loads a data set when it is created, and then answers top-10 queries."""
 
 import base64
-import ctypes
 import http.client
 import json
-import socket
-import subprocess
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -16,11 +13,10 @@ from typing import Any, Protocol
 
 import numpy as np
 from dataset import FILTERED_TYPES, LIMIT, Dataset, QueryType
+from local_node import LocalNode
 
 HYBRID_CANDIDATE_COUNT = 100
 LOAD_BATCH_ROW_COUNT = 250
-STARTUP_TIMEOUT_SECONDS = 30
-MERGE_TIMEOUT_SECONDS = 600
 
 # Sends one prepared query, and returns the indexes of its rows.
 Search = Callable[[], list[int]]
@@ -45,58 +41,15 @@ class Lantern:
 
     def __init__(self, dataset: Dataset, directory: Path, resources: ExitStack, executable: str) -> None:
         self.dataset = dataset
-        self.start_node(directory, resources, executable)
+        self.node = LocalNode(executable, directory, resources)
+        self.connection = resources.enter_context(closing(http.client.HTTPConnection(self.node.address)))
         vector_field = {"dimensions": dataset.vectors.shape[1], "metric": "cosine"}
         schema = {"vectors": {"embedding": vector_field}, "text": {"body": {"language": "english"}}}
-        self.send_request("PUT", self.TENANT_PATH, schema)
+        self.node.send_request("PUT", self.TENANT_PATH, schema)
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(self.commit_rows, range(0, len(dataset.vectors), LOAD_BATCH_ROW_COUNT)))
-        self.send_request("POST", f"{self.TENANT_PATH}/checkpoint")
-        self.wait_for_merges()
-
-    def start_node(self, directory: Path, resources: ExitStack, executable: str) -> None:
-        def start_process(*arguments: str) -> subprocess.Popen[str]:
-            environment = {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret"}
-            command = [executable, *arguments]
-            process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
-            resources.enter_context(process)
-            resources.callback(process.kill)
-            return process
-
-        simulator = start_process("s3sim", "--listen", "127.0.0.1:0", "--in-memory")
-        assert simulator.stdout is not None
-        endpoint = simulator.stdout.readline().split()[-1]
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.address = f"127.0.0.1:{listener.getsockname()[1]}"
-        bucket_flags = ["--bucket", "s3://lantern/data", "--endpoint", endpoint]
-        cache_flags = ["--cache-dir", str(directory), "--cache-limit", "8GiB"]
-        self.node = start_process("serve", "--listen", self.address, "--log", "warn", *bucket_flags, *cache_flags)
-        self.cpu_clock_id = ctypes.c_int()
-        ctypes.CDLL(None).clock_getcpuclockid(self.node.pid, ctypes.byref(self.cpu_clock_id))
-        self.connection = resources.enter_context(closing(http.client.HTTPConnection(self.address)))
-        deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
-        while True:
-            try:
-                self.send_request("GET", "/readyz")
-                return
-            except OSError:
-                if time.monotonic() > deadline:
-                    raise
-                time.sleep(0.1)
-
-    def send_request(self, method: str, path: str, body: Any = None) -> bytes:
-        """Uses a connection of its own, and repeats the request while the node is overloaded."""
-        deadline = time.monotonic() + MERGE_TIMEOUT_SECONDS
-        while True:
-            with closing(http.client.HTTPConnection(self.address, timeout=MERGE_TIMEOUT_SECONDS)) as connection:
-                connection.request(method, path, None if body is None else json.dumps(body))
-                response = connection.getresponse()
-                content = response.read()
-            if response.status < 300:
-                return content
-            if response.status not in (429, 503) or time.monotonic() > deadline:
-                raise RuntimeError(f"{method} {path} returned status {response.status}: {content[:300]!r}")
-            time.sleep(0.2)
+        self.node.send_request("POST", f"{self.TENANT_PATH}/checkpoint")
+        self.node.wait_for_merges()
 
     def commit_rows(self, start: int) -> None:
         operations = []
@@ -104,19 +57,10 @@ class Lantern:
             fields = {**self.dataset.get_attributes(index), "embedding": base64.b64encode(vector.tobytes()).decode()}
             operations.append({"op": "upsert", "id": str(index), "fields": fields})
         commit = {"request_id": str(uuid.uuid4()), "operations": operations}
-        self.send_request("POST", f"{self.TENANT_PATH}/commit", commit)
-
-    def wait_for_merges(self) -> None:
-        for _ in range(MERGE_TIMEOUT_SECONDS):
-            start_seconds = self.get_cpu_seconds()
-            time.sleep(1)
-            metrics = self.send_request("GET", "/metrics").splitlines()
-            if b"lantern_pending_merges 0" in metrics and self.get_cpu_seconds() - start_seconds < 0.05:
-                return
-        raise TimeoutError(f"lantern_pending_merges did not reach 0 within {MERGE_TIMEOUT_SECONDS} s")
+        self.node.send_request("POST", f"{self.TENANT_PATH}/commit", commit)
 
     def get_cpu_seconds(self) -> float:
-        return time.clock_gettime(self.cpu_clock_id.value)
+        return self.node.get_cpu_seconds()
 
     def prepare_search(self, query_type: QueryType, query_index: int, effort: int) -> Search:
         is_hybrid = query_type.has_vector and query_type.has_text

@@ -20,22 +20,27 @@ PASSAGE_WORD_COUNT = 24
 BATCH_SIZE = 64
 
 
+class Embedder:
+    """A model from Hugging Face, whose embedding of a text is the normalized mean of its token states."""
+
+    def __init__(self, model_name: str, max_tokens: int, dtype: torch.dtype) -> None:
+        self.tokenizer = AutoTokenizer.from_pretrained(model_name)
+        self.model = AutoModel.from_pretrained(model_name).to(dtype).eval()
+        self.max_tokens = max_tokens
+
+    def embed_batch(self, texts: list[str]) -> torch.Tensor:
+        batch = self.tokenizer(texts, padding=True, truncation=True, max_length=self.max_tokens, return_tensors="pt")
+        with torch.inference_mode():
+            states = self.model(**batch).last_hidden_state.float()
+        return torch.nn.functional.normalize((states * batch["attention_mask"].unsqueeze(-1)).sum(dim=1))
+
+
 def write_embeddings(model_name, texts, max_tokens, dtype, path):
-    """Appends the mean-pooled, normalized embedding of each text to `path`, batch by batch."""
-    tokenizer = AutoTokenizer.from_pretrained(model_name)
-    model = AutoModel.from_pretrained(model_name).to(dtype).eval()
-    with path.open("wb") as output, torch.inference_mode():
+    """Appends the embedding of each text to `path`, batch by batch."""
+    embedder = Embedder(model_name, max_tokens, dtype)
+    with path.open("wb") as output:
         for start in range(0, len(texts), BATCH_SIZE):
-            batch = tokenizer(
-                texts[start : start + BATCH_SIZE],
-                padding=True,
-                truncation=True,
-                max_length=max_tokens,
-                return_tensors="pt",
-            )
-            states = model(**batch).last_hidden_state.float()
-            pooled = (states * batch["attention_mask"].unsqueeze(-1)).sum(dim=1)
-            output.write(torch.nn.functional.normalize(pooled).numpy().astype("<f4").tobytes())
+            output.write(embedder.embed_batch(texts[start : start + BATCH_SIZE]).numpy().astype("<f4").tobytes())
 
 
 def read_passages(corpus_directory):
