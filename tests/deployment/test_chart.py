@@ -80,6 +80,21 @@ def test_dockerfile_and_chart_pass_their_linters():
         run_program("helm", "lint", "--strict", CHART, "--values=-", input=yaml.dump(values))
 
 
+def test_nodes_and_backups_mount_a_private_authority():
+    volume = {"name": "authority", "configMap": {"name": "store-authority"}}
+    mount = {"name": "authority", "mountPath": "/etc/lantern/store"}
+    variable = {"name": "AWS_CA_BUNDLE", "value": "/etc/lantern/store/ca.crt"}
+    objects = render_chart(
+        FULL_VALUES | {"extraVolumes": [volume], "extraVolumeMounts": [mount], "extraEnv": [variable]}
+    )
+    for workload in objects["StatefulSet"], objects["CronJob"]["spec"]["jobTemplate"]:
+        pod = workload["spec"]["template"]["spec"]
+        (container,) = pod["containers"]
+        assert volume in pod["volumes"]
+        assert mount in container["volumeMounts"]
+        assert variable in container["env"]
+
+
 def test_rendered_objects_refer_to_each_other():
     objects = render_chart(FULL_VALUES)
     template = objects["StatefulSet"]["spec"]["template"]

@@ -75,6 +75,10 @@ minReadySeconds: 30
 extraArgs: []
 extraEnv: []
 
+# Nodes and backups get these too, as they do `extraEnv`. Use them for a private authority that AWS_CA_BUNDLE names.
+extraVolumes: []
+extraVolumeMounts: []
+
 service:
   type: ClusterIP
   port: 7700

@@ -41,4 +41,6 @@ spec:
                 - { prefix: LANTERN_BACKUP_, secretRef: { name: {{ quote . }} } }
                 {{- end }}
               resources: {{ toJson .Values.backup.resources }}
+              volumeMounts: {{ toJson .Values.extraVolumeMounts }}
+          volumes: {{ toJson .Values.extraVolumes }}
 {{- end }}

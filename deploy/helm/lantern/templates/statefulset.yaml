@@ -91,7 +91,13 @@ spec:
             {{- if .Values.tls.secretName }}
             - { name: tls, mountPath: /etc/lantern/tls, readOnly: true }
             {{- end }}
+            {{- range .Values.extraVolumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
+        {{- range .Values.extraVolumes }}
+        - {{ toJson . }}
+        {{- end }}
         {{- if not .Values.cache.persistent }}
         - { name: cache, emptyDir: { sizeLimit: {{ .Values.cache.volumeSize }} } }
         {{- end }}
