@@ -21,7 +21,8 @@ use object_store::{
 };
 
 use crate::remote::{
-    Protocol, RefreshingProvider, RemoteBackend, StoreClient,
+    CredentialConnector, ExtraAuthorities, Protocol, ProxyUse, RefreshingProvider, RemoteBackend,
+    StoreClient,
     settings::{ConfigurationError, check_endpoint, merge_settings, parse_uri},
 };
 
@@ -76,13 +77,27 @@ impl AzureBackend {
             check_endpoint(&endpoint)?;
             builder = builder.with_endpoint(endpoint.trim_end_matches('/').to_owned());
         }
+        let authorities = ExtraAuthorities::default();
+        let source_builder = builder.clone().with_http_connector(CredentialConnector {
+            proxy_use: match has_explicit_credentials(&builder) {
+                true => ProxyUse::Configured,
+                false => ProxyUse::Bypassed,
+            },
+            authorities: authorities.clone(),
+            runtime: runtime.clone(),
+        });
         // Building a store is the only way to get the provider that the settings select.
-        let source = builder.clone().build()?.credentials().clone();
-        let builder =
-            builder.with_credentials(Arc::new(RefreshingProvider::new(source, runtime.clone())));
-        Ok(Self::connect(container_name, prefix, runtime, |connector| {
-            builder.with_http_connector(connector).build()
-        })?)
+        let create_source = move || Ok(source_builder.clone().build()?.credentials().clone());
+        let provider = Arc::new(RefreshingProvider::new(create_source, runtime.clone())?);
+        let builder = builder.with_credentials(provider.clone());
+        Ok(Self::connect(
+            container_name,
+            prefix,
+            authorities,
+            Some(provider),
+            runtime,
+            |connector| builder.with_http_connector(connector).build(),
+        )?)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod connector;
+mod credential_connector;
 mod credentials;
 pub(crate) mod documents;
 mod errors;
@@ -31,12 +32,17 @@ use tokio::{
 };
 
 pub(crate) use self::{
-    client::StoreClient, connector::StoreConnector, credentials::RefreshingProvider,
+    client::{ProxyUse, StoreClient},
+    connector::StoreConnector,
+    credential_connector::CredentialConnector,
+    credentials::{RefreshingProvider, RenewableCredential},
+    tls::ExtraAuthorities,
 };
 use self::{
     documents::is_text_page,
     errors::{
-        RedactedError, classify_error, find_missing_name, is_missing_key, is_not_implemented,
+        RedactedError, classify_error, find_missing_name, is_credential_expired, is_missing_key,
+        is_not_implemented,
     },
 };
 use crate::{
@@ -86,6 +92,7 @@ pub struct RemoteBackend<P> {
     bucket_name: String,
     /// Empty, or ends with `/`.
     pub(crate) prefix: String,
+    credential: Option<Arc<dyn RenewableCredential>>,
     runtime: Runtime,
     clock: Arc<StoreClock>,
 }
@@ -95,15 +102,18 @@ impl<P: Protocol> RemoteBackend<P> {
     pub(crate) fn connect(
         bucket_name: &str,
         prefix: String,
+        authorities: ExtraAuthorities,
+        credential: Option<Arc<dyn RenewableCredential>>,
         runtime: Runtime,
         build_store: impl FnOnce(StoreConnector<P>) -> object_store::Result<P>,
     ) -> object_store::Result<Self> {
         let clock = Arc::new(StoreClock::new(runtime.clone()));
-        let store = build_store(StoreConnector::new(runtime.clone(), clock.clone()))?;
+        let store = build_store(StoreConnector::new(authorities, runtime.clone(), clock.clone()))?;
         Ok(Self {
             store: Arc::new(store),
             bucket_name: bucket_name.to_owned(),
             prefix,
+            credential,
             runtime,
             clock,
         })
@@ -130,6 +140,14 @@ impl<P: Protocol> RemoteBackend<P> {
         })
     }
 
+    fn handle_error(&self, error: object_store::Error) -> BackendError {
+        if let Some(credential) = self.credential.as_ref().filter(|_| is_credential_expired(&error))
+        {
+            credential.request_renewal();
+        }
+        classify_error(error, &self.bucket_name)
+    }
+
     fn allow_missing_key<T>(
         &self,
         result: object_store::Result<T>,
@@ -137,7 +155,7 @@ impl<P: Protocol> RemoteBackend<P> {
     ) -> Result<Option<T>, BackendError> {
         match result {
             Err(error) if is_missing_key(&error, kind) => Ok(None),
-            result => result.map(Some).map_err(|error| classify_error(error, &self.bucket_name)),
+            result => result.map(Some).map_err(|error| self.handle_error(error)),
         }
     }
 
@@ -189,7 +207,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
             Err(error) if is_update && is_missing_key(&error, RequestKind::Put) => {
                 Err(BackendError::new(ErrorKind::PreconditionFailed, RedactedError(error)))
             }
-            Err(error) => Err(classify_error(error, &self.bucket_name)),
+            Err(error) => Err(self.handle_error(error)),
         }
     }
 
@@ -264,7 +282,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
             let prefix = prefix.clone();
             async move { store.list_paginated(Some(&prefix), options).await }
         });
-        let page = response.await?.map_err(|error| classify_error(error, &self.bucket_name))?;
+        let page = response.await?.map_err(|error| self.handle_error(error))?;
         let mut objects = (page.result.objects.into_iter())
             // A directory marker is an object named `prefix`, and `Path` removes its final `/`.
             .filter(|metadata| metadata.location.as_ref().starts_with(&prefix))
@@ -308,9 +326,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
         let failed_keys = Vec::from_iter(failures.map(|(key, _)| key.clone()));
         match first_error {
             // If no key was deleted, the error has to name the cause.
-            Some(error) if failed_keys.len() == keys.len() => {
-                Err(classify_error(error, &self.bucket_name))
-            }
+            Some(error) if failed_keys.len() == keys.len() => Err(self.handle_error(error)),
             _ => Ok(failed_keys),
         }
     }

@@ -12,7 +12,8 @@ use object_store::{
 };
 
 use crate::remote::{
-    Protocol, RefreshingProvider, RemoteBackend, StoreClient,
+    CredentialConnector, ExtraAuthorities, Protocol, ProxyUse, RefreshingProvider, RemoteBackend,
+    RenewableCredential, StoreClient,
     settings::{
         ConfigurationError, check_endpoint, merge_settings, parse_uri, read_store_variables,
     },
@@ -61,12 +62,19 @@ impl S3Backend {
     pub fn new(options: S3Options, runtime: Runtime) -> Result<Self, ConfigurationError> {
         let (bucket_name, prefix) = parse_uri("s3://", &options.uri)
             .ok_or_else(|| ConfigurationError::InvalidUri(options.uri.clone()))?;
+        let mut authorities = ExtraAuthorities::default();
         let mut builder = match options.credentials {
             S3Credentials::Static { access_key_id, secret_access_key } => AmazonS3Builder::new()
                 .with_access_key_id(access_key_id)
                 .with_secret_access_key(secret_access_key),
             S3Credentials::Environment { allows_instance_metadata, overrides } => {
-                let builder = apply_overrides(read_store_variables(""), overrides);
+                let variables = read_store_variables("");
+                let bundle = (overrides.iter().chain(&variables))
+                    .find(|(name, path)| name == "AWS_CA_BUNDLE" && !path.is_empty());
+                if let Some((_, path)) = bundle {
+                    authorities = ExtraAuthorities::read_bundle(path)?;
+                }
+                let builder = apply_overrides(variables, overrides);
                 if !allows_instance_metadata && !has_explicit_credentials(&builder) {
                     return Err(ConfigurationError::MissingS3Credentials);
                 }
@@ -77,13 +85,14 @@ impl S3Backend {
             check_endpoint(&endpoint)?;
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
-        Self::from_builder(builder, bucket_name, prefix, runtime)
+        Self::from_builder(builder, bucket_name, prefix, authorities, runtime)
     }
 
     fn from_builder(
         builder: AmazonS3Builder,
         bucket_name: &str,
         prefix: String,
+        authorities: ExtraAuthorities,
         runtime: Runtime,
     ) -> Result<Self, ConfigurationError> {
         // Single settings keep the others that the environment has set, such as a proxy.
@@ -93,13 +102,23 @@ impl S3Backend {
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_unsigned_payload(true)
             .with_checksum_algorithm(Checksum::CRC64NVME);
+        let mut credential: Option<Arc<dyn RenewableCredential>> = None;
         if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+            let source_builder = builder.clone().with_http_connector(CredentialConnector {
+                proxy_use: match has_web_identity(&builder) {
+                    true => ProxyUse::Configured,
+                    false => ProxyUse::Bypassed,
+                },
+                authorities: authorities.clone(),
+                runtime: runtime.clone(),
+            });
             // Building a store is the only way to get the provider that the settings select.
-            let source = builder.clone().build()?.credentials().clone();
-            let provider = RefreshingProvider::new(source, runtime.clone());
-            builder = builder.with_credentials(Arc::new(provider));
+            let create_source = move || Ok(source_builder.clone().build()?.credentials().clone());
+            let provider = Arc::new(RefreshingProvider::new(create_source, runtime.clone())?);
+            builder = builder.with_credentials(provider.clone());
+            credential = Some(provider);
         }
-        Ok(Self::connect(bucket_name, prefix, runtime, |connector| {
+        Ok(Self::connect(bucket_name, prefix, authorities, credential, runtime, |connector| {
             builder.with_http_connector(connector).build()
         })?)
     }
@@ -129,13 +148,20 @@ fn has_explicit_credentials(builder: &AmazonS3Builder) -> bool {
     let is_set = |key| builder.get_config_value(&key).is_some();
     is_set(AccessKeyId)
         || is_set(SecretAccessKey)
-        || (is_set(WebIdentityTokenFile) && is_set(RoleArn))
+        || has_web_identity(builder)
         || is_set(ContainerCredentialsRelativeUri)
         || (is_set(ContainerCredentialsFullUri) && is_set(ContainerAuthorizationTokenFile))
 }
 
+fn has_web_identity(builder: &AmazonS3Builder) -> bool {
+    let keys = [AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn];
+    keys.iter().all(|key| builder.get_config_value(key).is_some())
+}
+
 #[cfg(test)]
 mod connection_tests;
+#[cfg(test)]
+mod credential_tests;
 #[cfg(test)]
 pub(crate) mod foreign_response_tests;
 #[cfg(test)]

@@ -30,14 +30,15 @@ use object_store::{
     },
 };
 use rustls::ClientConfig;
+use scopeguard::ScopeGuard;
 use tokio::time::{Instant, timeout};
 use tower::{BoxError, ServiceExt, service_fn, util::BoxCloneSyncService};
 use url::Url;
 
 use super::{
     resolver::CachingResolver,
-    socket::{StoreSocket, report_sent_bytes},
-    tls::create_tls_config,
+    socket::{StoreSocket, abort_connection, report_sent_bytes},
+    tls::{ExtraAuthorities, create_tls_config},
 };
 use crate::TransferProgress;
 
@@ -45,6 +46,18 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// S3 closes a connection that has been idle for 5 to 10 s.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The kernel ends a connection whose peer takes no byte for this long, as one that has answered before
+/// it read the body may.
+#[cfg(target_os = "linux")]
+const STALLED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Whether a client obeys the proxy settings.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ProxyUse {
+    Configured,
+    Bypassed,
+}
 
 /// The TLS session with the store is inside the one with a proxy. Both are optional.
 type StoreStream = MaybeHttpsStream<MaybeHttpsStream<StoreSocket>>;
@@ -67,29 +80,38 @@ struct Dialer {
 
 impl StoreClient {
     /// Applies the proxy and TLS settings of `options`, which come from the environment variables.
-    pub(super) fn new(options: &ClientOptions, runtime: Runtime) -> Result<Self, BoxError> {
+    pub(super) fn new(
+        options: &ClientOptions,
+        proxy_use: ProxyUse,
+        authorities: &ExtraAuthorities,
+        runtime: Runtime,
+    ) -> Result<Self, BoxError> {
         use ClientConfigKey::*;
         let get_setting = |key| options.get_config_value(&key);
         let is_enabled = |key| {
             let value = get_setting(key).unwrap_or_default().to_ascii_lowercase();
             ["1", "true", "on", "yes", "y"].contains(&value.as_str())
         };
-        let (proxies, proxy_authority) = match get_setting(ProxyUrl) {
-            Some(url) => {
+        let (proxies, proxy_authority) = match (proxy_use, get_setting(ProxyUrl)) {
+            (ProxyUse::Bypassed, _) => (Matcher::builder().build_strict()?, None),
+            (ProxyUse::Configured, Some(url)) => {
                 let exclusions = get_setting(ProxyExcludes).unwrap_or_default();
                 // The matcher needs a password to be percent-encoded, but also accepts `host:port`.
                 let url = Url::parse(&url).map_or(url, String::from);
                 let proxies = Matcher::builder().all(url).no(exclusions).build_strict()?;
                 (proxies, get_setting(ProxyCaCertificate))
             }
-            None => (Matcher::from_env(), None),
+            (ProxyUse::Configured, None) => (Matcher::from_env(), None),
         };
-        let tls_config = create_tls_config(proxy_authority, is_enabled(AllowInvalidCertificates))?;
+        let tls_config =
+            create_tls_config(authorities, proxy_authority, is_enabled(AllowInvalidCertificates))?;
         let mut tcp_connector = HttpConnector::new_with_resolver(CachingResolver::new(runtime));
         tcp_connector.enforce_http(false);
         tcp_connector.set_nodelay(true);
         // The connector divides this timeout between the addresses of the host.
         tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        #[cfg(target_os = "linux")]
+        tcp_connector.set_tcp_user_timeout(Some(STALLED_CONNECTION_TIMEOUT));
         let proxies = Arc::new(proxies);
         let user_agent: HeaderValue =
             get_setting(UserAgent).unwrap_or("lantern".into()).try_into()?;
@@ -121,8 +143,13 @@ impl StoreClient {
         }
         let (progress, connection) =
             (TransferProgress::get_current(), capture_connection(&mut request));
-        let response = report_sent_bytes(self.client.request(request), connection, &progress);
-        let response = response.await.map_err(|error| {
+        let mut response = self.client.request(request);
+        // The guard is dropped before `response`, which keeps the connection out of the pool.
+        let guard =
+            scopeguard::guard(connection.clone(), |connection| abort_connection(&connection));
+        let result = report_sent_bytes(&mut response, connection, &progress).await;
+        ScopeGuard::into_inner(guard);
+        let response = result.map_err(|error| {
             let is_connect = error.is_connect();
             HttpError::new(
                 if is_connect { HttpErrorKind::Connect } else { HttpErrorKind::Interrupted },

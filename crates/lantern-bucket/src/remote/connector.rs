@@ -14,27 +14,37 @@ use object_store::{
     client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
 
-use super::{Protocol, StoreClient};
+use super::{ExtraAuthorities, Protocol, StoreClient, client::ProxyUse};
 use crate::StoreClock;
 
 /// Creates clients that follow no redirect and validate each response.
 #[derive(Debug)]
 pub(crate) struct StoreConnector<P> {
+    authorities: ExtraAuthorities,
     runtime: Runtime,
     clock: Arc<StoreClock>,
     protocol: PhantomData<P>,
 }
 
 impl<P> StoreConnector<P> {
-    pub(super) fn new(runtime: Runtime, clock: Arc<StoreClock>) -> Self {
-        Self { runtime, clock, protocol: PhantomData }
+    pub(super) fn new(
+        authorities: ExtraAuthorities,
+        runtime: Runtime,
+        clock: Arc<StoreClock>,
+    ) -> Self {
+        Self { authorities, runtime, clock, protocol: PhantomData }
     }
 }
 
 impl<P: Protocol> HttpConnector for StoreConnector<P> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = StoreClient::new(options, self.runtime.clone())
-            .map_err(|source| object_store::Error::Generic { store: "HTTP", source })?;
+        let client = StoreClient::new(
+            options,
+            ProxyUse::Configured,
+            &self.authorities,
+            self.runtime.clone(),
+        )
+        .map_err(|source| object_store::Error::Generic { store: "HTTP", source })?;
         let (runtime, clock) = (self.runtime.clone(), self.clock.clone());
         Ok(HttpClient::new(DateRecorder { client, runtime, clock, protocol: self.protocol }))
     }

@@ -4,7 +4,11 @@
 //! request that needs it and under a lock. If the credential endpoint fails or hangs then, so does
 //! every request, although the old credential is still valid.
 
-use std::{fmt::Debug, sync::Arc, time::Duration};
+use std::{
+    fmt::{Debug, Formatter},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use lantern_runtime::Runtime;
@@ -20,7 +24,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How long a credential is used after the source last returned it. The source does not expose the
 /// expiry, but a cached credential has at least 300 s left. One that the endpoint issued with less
-/// may expire earlier; the store's answer to an expired credential is retried.
+/// may expire earlier; the store's answer to an expired credential is retried, and renews it.
 const MAX_CREDENTIAL_AGE: Duration = Duration::from_secs(290);
 
 /// Has no `source`, so that the endpoint's HTTP status is never classified as a response of the store.
@@ -32,42 +36,63 @@ enum RefreshError {
     Timeout,
 }
 
-#[derive(Debug)]
+type Source<T> = Arc<dyn CredentialProvider<Credential = T>>;
+
+/// Lets a backend of either store report an expired credential.
+pub(crate) trait RenewableCredential: Send + Sync {
+    /// Makes the next request fetch a new credential in the background, whatever the local clock says.
+    fn request_renewal(&self);
+}
+
 struct CachedCredential<T> {
     credential: Arc<T>,
     expiry_time: Duration,
     next_refresh_time: Duration,
 }
 
-/// Returns the last credential of `source` at once, and asks for the next in the background.
-#[derive(Debug)]
+struct ProviderState<T> {
+    source: Source<T>,
+    cached: Option<CachedCredential<T>>,
+    /// Requests that were sent before a renewal go on failing, so renewals have a minimum interval.
+    next_renewal_time: Duration,
+}
+
+/// Returns the last credential of its source at once, and asks for the next in the background.
 pub(crate) struct RefreshingProvider<T> {
-    source: Arc<dyn CredentialProvider<Credential = T>>,
+    /// A source judges the expiry by the local clock, and only a new source has an empty cache.
+    create_source: Box<dyn Fn() -> object_store::Result<Source<T>> + Send + Sync>,
     runtime: Runtime,
-    cache: Arc<Mutex<Option<CachedCredential<T>>>>,
+    state: Arc<Mutex<ProviderState<T>>>,
+}
+
+impl<T> Debug for RefreshingProvider<T> {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("RefreshingProvider")
+    }
 }
 
 impl<T: Debug + Send + Sync + 'static> RefreshingProvider<T> {
     pub(crate) fn new(
-        source: Arc<dyn CredentialProvider<Credential = T>>,
+        create_source: impl Fn() -> object_store::Result<Source<T>> + Send + Sync + 'static,
         runtime: Runtime,
-    ) -> Self {
-        Self { source, runtime, cache: Arc::default() }
+    ) -> object_store::Result<Self> {
+        let state = ProviderState {
+            source: create_source()?,
+            cached: None,
+            next_renewal_time: Duration::ZERO,
+        };
+        Ok(Self { create_source: Box::new(create_source), runtime, state: Arc::new(state.into()) })
     }
 
     fn get_cached_credential(&self) -> Option<Arc<T>> {
         let now = self.runtime.now();
-        let mut cache = self.cache.lock();
-        let cached = cache.as_mut().filter(|cached| now < cached.expiry_time)?;
+        let mut state = self.state.lock();
+        let cached = state.cached.as_mut().filter(|cached| now < cached.expiry_time)?;
         if now >= cached.next_refresh_time {
             cached.next_refresh_time = now + REFRESH_INTERVAL;
-            let provider = Self {
-                source: self.source.clone(),
-                runtime: self.runtime.clone(),
-                cache: self.cache.clone(),
-            };
+            let refresh = self.refresh_credential();
             self.runtime.spawn(async move {
-                if let Err(error) = provider.refresh_credential().await {
+                if let Err(error) = refresh.await {
                     tracing::warn!(%error, "continuing with the previous credentials of the store");
                 }
             });
@@ -75,18 +100,47 @@ impl<T: Debug + Send + Sync + 'static> RefreshingProvider<T> {
         Some(cached.credential.clone())
     }
 
-    async fn refresh_credential(&self) -> Result<Arc<T>, RefreshError> {
+    fn refresh_credential(&self) -> impl Future<Output = Result<Arc<T>, RefreshError>> + use<T> {
+        let state = self.state.clone();
         let start_time = self.runtime.now();
-        let result = timeout(REFRESH_INTERVAL, self.source.get_credential()).await;
-        let credential = result
-            .or(Err(RefreshError::Timeout))?
-            .map_err(|error| RefreshError::Source(RedactedError(error)))?;
-        *self.cache.lock() = Some(CachedCredential {
-            credential: credential.clone(),
-            expiry_time: start_time + MAX_CREDENTIAL_AGE,
-            next_refresh_time: start_time + REFRESH_INTERVAL,
-        });
-        Ok(credential)
+        async move {
+            let source = state.lock().source.clone();
+            let result = timeout(REFRESH_INTERVAL, source.get_credential()).await;
+            let credential = result
+                .or(Err(RefreshError::Timeout))?
+                .map_err(|error| RefreshError::Source(RedactedError(error)))?;
+            let mut state = state.lock();
+            // A source that has been replaced meanwhile has returned the expired credential.
+            if Arc::ptr_eq(&state.source, &source) {
+                state.cached = Some(CachedCredential {
+                    credential: credential.clone(),
+                    expiry_time: start_time + MAX_CREDENTIAL_AGE,
+                    next_refresh_time: start_time + REFRESH_INTERVAL,
+                });
+            }
+            Ok(credential)
+        }
+    }
+}
+
+impl<T: Debug + Send + Sync + 'static> RenewableCredential for RefreshingProvider<T> {
+    fn request_renewal(&self) {
+        let now = self.runtime.now();
+        let mut state = self.state.lock();
+        if now < state.next_renewal_time {
+            return;
+        }
+        state.next_renewal_time = now + REFRESH_INTERVAL;
+        match (self.create_source)() {
+            Ok(source) => state.source = source,
+            Err(error) => {
+                let error = RedactedError(error);
+                tracing::warn!(%error, "cannot renew the expired credentials of the store");
+            }
+        }
+        if let Some(cached) = &mut state.cached {
+            cached.next_refresh_time = now;
+        }
     }
 }
 
@@ -130,7 +184,9 @@ mod tests {
     async fn unresponsive_source_delays_no_request_until_the_credential_expires() {
         let (source, runtime) =
             (Arc::new(MockSource(Some("old").into())), Runtime::new_simulated(1));
-        let provider = RefreshingProvider::new(source.clone(), runtime.clone());
+        let shared_source: Source<AwsCredential> = source.clone();
+        let provider =
+            RefreshingProvider::new(move || Ok(shared_source.clone()), runtime.clone()).unwrap();
         let get_key_id = async || provider.get_credential().await.map(|key| key.key_id.clone());
         assert_eq!(get_key_id().await.unwrap(), "old");
 

@@ -49,6 +49,19 @@ pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
     matches!(find_response(error), Some(ErrorResponse::Status(501, _)))
 }
 
+pub(super) fn is_credential_expired(error: &object_store::Error) -> bool {
+    matches!(find_response(error), Some(ErrorResponse::Status(status, Some(code)))
+        if is_expiry_status(status, &code))
+}
+
+/// The answers of S3 and of Azure to an expired token.
+fn is_expiry_status(status: u16, code: &str) -> bool {
+    matches!(
+        (status, code),
+        (400, "ExpiredToken" | "TokenRefreshRequired") | (401, "InvalidAuthenticationInfo")
+    )
+}
+
 /// Only the error for a missing bucket contains `bucket_name`, since a backup uses two buckets.
 pub(super) fn classify_error(error: object_store::Error, bucket_name: &str) -> BackendError {
     let kind = match find_response(&error) {
@@ -69,9 +82,9 @@ pub(super) fn classify_error(error: object_store::Error, bucket_name: &str) -> B
 }
 
 fn classify_status(status: u16, code: &str) -> ErrorKind {
-    // A damaged or stalled upload, and credentials that are about to be refreshed, come as 400.
-    const TRANSIENT_CODES: [&str; 5] =
-        ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"];
+    // A damaged or stalled upload comes as 400. The last code is MinIO's.
+    const UPLOAD_CODES: [&str; 4] =
+        ["RequestTimeout", "BadDigest", "IncompleteBody", "XAmzContentChecksumMismatch"];
     match status {
         412 => ErrorKind::PreconditionFailed,
         // Azure's answer to a create-only PUT of an existing key.
@@ -83,9 +96,8 @@ fn classify_status(status: u16, code: &str) -> ErrorKind {
         400 if code.ends_with("ThrottlingException") => ErrorKind::Throttled,
         // Azure's other answer at the request limit of a partition.
         500 if code == "OperationTimedOut" => ErrorKind::Throttled,
-        // Azure's answer to an expired token, which is about to be refreshed.
-        401 if code == "InvalidAuthenticationInfo" => ErrorKind::Unavailable,
-        400 if code.is_empty() || TRANSIENT_CODES.contains(&code) => ErrorKind::Unavailable,
+        _ if is_expiry_status(status, code) => ErrorKind::Unavailable,
+        400 if code.is_empty() || UPLOAD_CODES.contains(&code) => ErrorKind::Unavailable,
         // The 200 of a bulk delete can carry an error document.
         200 if code == "SlowDown" => ErrorKind::Throttled,
         // 501 is the answer of a store that lacks conditional writes or the upload checksum.

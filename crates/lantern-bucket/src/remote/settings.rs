@@ -23,6 +23,8 @@ pub enum ConfigurationError {
          workload identity or a client secret, or allow the instance metadata service"
     )]
     MissingAzureCredentials,
+    #[error("AWS_CA_BUNDLE names {path:?}, which is no PEM file of certificates: {reason}")]
+    InvalidCaBundle { path: String, reason: String },
     #[error("cannot create the client of the store: {0}")]
     Client(#[from] object_store::Error),
 }

@@ -5,7 +5,8 @@
 
 use std::{
     io,
-    os::fd::{AsRawFd, RawFd},
+    net::Shutdown,
+    os::fd::{AsRawFd, BorrowedFd, RawFd},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -18,6 +19,7 @@ use hyper_util::{
     rt::TokioIo,
 };
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep},
@@ -133,6 +135,31 @@ impl SocketHandle {
             last_acknowledgement_age: Duration::ZERO,
             has_unacknowledged_bytes: false,
         })
+    }
+}
+
+impl SocketHandle {
+    /// Fails all reads and writes, and makes the close discard the unsent bytes.
+    fn reset_connection(&self) {
+        if let Some(descriptor) = *self.0.lock() {
+            // SAFETY: The lock keeps the descriptor open.
+            let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+            let socket = SockRef::from(&descriptor);
+            // Both fail only if the connection has already ended.
+            let _ = socket.set_linger(Some(Duration::ZERO));
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+    }
+}
+
+/// Ends the connection of a cancelled request. Hyper would first write the rest of the body, so a peer
+/// that does not read would keep the socket and the payload alive, and could receive it much later.
+pub(super) fn abort_connection(connection: &CaptureConnection) {
+    if let Some(metadata) = connection.connection_metadata().as_ref() {
+        metadata.poison();
+        let mut extensions = http::Extensions::new();
+        metadata.get_extras(&mut extensions);
+        extensions.get::<SocketHandle>().inspect(|handle| handle.reset_connection());
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -14,7 +15,7 @@ use crate::{Backend, Condition, TransferProgress, progress::ProgressState};
 /// The kernel doubles this value, and acknowledges up to that many bytes that the server has not read.
 const RECEIVE_BUFFER_BYTES: u32 = 32 << 10;
 
-fn bind_listener() -> (TcpListener, String) {
+pub(super) fn bind_listener() -> (TcpListener, String) {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -22,7 +23,7 @@ fn bind_listener() -> (TcpListener, String) {
     (socket.listen(1).unwrap(), address)
 }
 
-async fn accept_request(listener: &TcpListener) -> (TcpStream, String) {
+pub(super) async fn accept_request(listener: &TcpListener) -> (TcpStream, String) {
     let ((mut stream, _), mut head) = (listener.accept().await.unwrap(), Vec::new());
     while !head.ends_with(b"\r\n\r\n") {
         head.push(stream.read_u8().await.unwrap());
@@ -70,6 +71,28 @@ async fn upload_progress_follows_the_reads_of_the_server() {
     };
     let upload = backend.put("key", vec![0; 4 * PART_BYTES as usize].into(), Condition::Absent);
     tokio::join!(progress.clone().attach_to(upload), serve_request).0.unwrap();
+}
+
+/// The server does not read, so Hyper could never flush the body and close the connection itself.
+#[tokio::test]
+async fn cancelled_upload_resets_its_connection_and_frees_its_payload() {
+    const PAYLOAD_BYTES: usize = 32 << 20;
+    let (listener, address) = bind_listener();
+    let backend = create_static_backend(&format!("http://{address}"));
+    let payload = Bytes::from(vec![0; PAYLOAD_BYTES]);
+    let mut stream = tokio::select! {
+        result = backend.put("key", payload.clone().into(), Condition::Absent) => panic!("{result:?}"),
+        (stream, _) = accept_request(&listener) => stream,
+    };
+    let wait_for_release = async {
+        while !payload.is_unique() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    // This is below the timeout after which the kernel ends a stalled connection.
+    timeout(Duration::from_secs(20), wait_for_release).await.expect("the payload is still in use");
+    let error = stream.read_to_end(&mut Vec::new()).await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
 }
 
 #[tokio::test]

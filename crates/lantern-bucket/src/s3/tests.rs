@@ -30,7 +30,7 @@ pub(super) async fn serve_response(status: u16, body: &'static str) -> String {
     serve_responses(std::iter::repeat((status, body))).await
 }
 
-async fn serve_responses(
+pub(super) async fn serve_responses(
     responses: impl Iterator<Item = (u16, &'static str)> + Send + 'static,
 ) -> String {
     serve_with_headers(String::new(), responses).await
@@ -61,7 +61,14 @@ pub(crate) async fn serve_with_headers(
 }
 
 pub(super) fn create_backend(builder: AmazonS3Builder) -> S3Backend {
-    S3Backend::from_builder(builder, "name", String::new(), Runtime::from_current()).unwrap()
+    S3Backend::from_builder(
+        builder,
+        "name",
+        String::new(),
+        ExtraAuthorities::default(),
+        Runtime::from_current(),
+    )
+    .unwrap()
 }
 
 pub(super) fn create_static_backend(store_url: &str) -> S3Backend {
@@ -99,6 +106,11 @@ async fn responses_are_classified_by_status_and_code() {
         (404, "<Error><Code>NoSuchBucket</Code></Error>", (Err(Rejected), Rejected)),
         (404, "404 page not found", (Err(Rejected), Rejected)),
         (400, "<Error><Code>ExpiredToken</Code></Error>", (Err(Unavailable), Unavailable)),
+        (
+            400,
+            "<Error><Code>XAmzContentChecksumMismatch</Code></Error>",
+            (Err(Unavailable), Unavailable),
+        ),
         (400, "<Error><Code>KMS.ThrottlingException</Code></Error>", (Err(Throttled), Throttled)),
         (301, "<Error><Code>PermanentRedirect</Code></Error>", (Err(Rejected), Rejected)),
         (501, "<Error><Code>NotImplemented</Code></Error>", (Err(Rejected), Rejected)),
