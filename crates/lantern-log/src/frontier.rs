@@ -81,6 +81,13 @@ impl StreamListing {
     }
 }
 
+/// What a search assumes about a slot whose key the store never answers for. It may be either.
+#[derive(Clone, Copy, PartialEq)]
+enum UnreadableSlot {
+    Occupied,
+    Empty,
+}
+
 /// What has been learned about the slots of a stream.
 pub(crate) struct Frontier<'a> {
     store: &'a Store,
@@ -112,11 +119,21 @@ impl<'a> Frontier<'a> {
     /// Reads the headers of `slots`. A damaged or unreadable one counts as a segment with no hint, so that the
     /// search goes on beyond it; whoever needs its content reports it.
     pub(crate) async fn probe_slots(&mut self, slots: &[Slot]) -> Result<(), LogError> {
+        self.read_headers(slots, UnreadableSlot::Occupied).await
+    }
+
+    async fn read_headers(
+        &mut self,
+        slots: &[Slot],
+        unreadable_slot: UnreadableSlot,
+    ) -> Result<(), LogError> {
         let (store, id) = (self.store, self.id);
         let reads = slots.iter().map(|slot| async move {
             match store.read_header(id, *slot).await {
                 Err(error @ LogError::Corruption { .. }) => Ok(Some(Err(error))),
-                Err(error) if store.is_unreadable(&id.get_slot_key(*slot)) => Ok(Some(Err(error))),
+                Err(error) if store.is_unreadable(&id.get_slot_key(*slot)) => {
+                    Ok((unreadable_slot == UnreadableSlot::Occupied).then_some(Err(error)))
+                }
                 result => result.map(|header| header.map(Ok)),
             }
         });
@@ -183,7 +200,8 @@ impl<'a> Frontier<'a> {
     }
 
     /// Searches for the newest segments, beginning near `estimated_end`. Holes can make it stop
-    /// early, so the result needs a verification.
+    /// early, so the result needs a verification. An unreadable slot is such a hole: most probes are far
+    /// beyond the end, and a search that followed them would never stop.
     pub(crate) async fn locate(&mut self, estimated_end: Slot) -> Result<(), LogError> {
         let mut slots = match estimated_end > Slot(0) {
             true => {
@@ -194,7 +212,7 @@ impl<'a> Frontier<'a> {
         };
         let mut limit = None;
         while !slots.is_empty() {
-            self.probe_slots(&slots).await?;
+            self.read_headers(&slots, UnreadableSlot::Empty).await?;
             let next_slot = self.next_slot;
             limit = slots.iter().copied().chain(limit).find(|slot| *slot >= next_slot);
             slots = match limit {

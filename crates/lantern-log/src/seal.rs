@@ -411,7 +411,9 @@ impl SealedStream {
             true => self.id.get_max_repeat_count().max(1),
             false => self.id.get_max_repeat_count() + 1,
         };
-        let (mut slots, mut window) = (end..next_slot + fence_length, FIRST_SEAL_WINDOW);
+        // A damaged object can put `next_slot` far beyond the end.
+        let mut slots = end..(next_slot + fence_length).min(end + MAX_SEAL_WINDOW);
+        let mut window = FIRST_SEAL_WINDOW;
         // The error of a slot in the present fence. Its content is irrelevant if a later segment
         // contains the section `end`, because the search then continues after that segment.
         let mut fence_error = None;

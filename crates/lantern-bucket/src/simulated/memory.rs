@@ -39,6 +39,7 @@ pub struct MemoryBucket {
     listing_fault: Arc<Mutex<ListingFault>>,
     deletion_filter: Arc<Mutex<KeyFilter>>,
     read_filter: Arc<Mutex<KeyFilter>>,
+    missing_key_filter: Arc<Mutex<KeyFilter>>,
     write_filter: Arc<Mutex<KeyFilter>>,
     /// The sizes above which this client's uploads and downloads get no response.
     transfer_limits: Arc<Mutex<[u64; 2]>>,
@@ -66,6 +67,7 @@ impl MemoryBucket {
             listing_fault: Arc::new(Mutex::new(|_, _| {})),
             deletion_filter: Arc::new(Mutex::new(|_| true)),
             read_filter: Arc::new(Mutex::new(|_| true)),
+            missing_key_filter: Arc::new(Mutex::new(|_| true)),
             write_filter: Arc::new(Mutex::new(|_| true)),
             transfer_limits: Arc::new(Mutex::new([u64::MAX; 2])),
             clocks: None,
@@ -120,6 +122,11 @@ impl MemoryBucket {
     /// does that for an object whose own checksum fails.
     pub fn set_read_filter(&self, filter: KeyFilter) {
         *self.read_filter.lock() = filter;
+    }
+
+    /// Like [`Self::set_read_filter`], for the keys that have no object.
+    pub fn set_missing_key_filter(&self, filter: KeyFilter) {
+        *self.missing_key_filter.lock() = filter;
     }
 
     /// Answers the PUT of each key with 503 unless `filter` accepts it, for all clients.
@@ -227,7 +234,10 @@ impl Backend for MemoryBucket {
         let request = self.admit(RequestKind::Get, 0).await?;
         let Range { start, end } = range.clone().unwrap_or(0..u64::MAX);
         let object = self.store.read(request, key, |size| end.min(size).saturating_sub(start));
-        let Some(StoredObject { body, etag, size, .. }) = object.await? else { return Ok(None) };
+        let Some(StoredObject { body, etag, size, .. }) = object.await? else {
+            let is_readable = self.missing_key_filter.lock()(key);
+            return if is_readable { Ok(None) } else { Err(ErrorKind::Throttled.into()) };
+        };
         self.record_date();
         if !self.read_filter.lock()(key) {
             return Err(ErrorKind::Throttled.into());

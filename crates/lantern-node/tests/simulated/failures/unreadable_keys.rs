@@ -96,3 +96,26 @@ fn unreadable_segment_blocks_no_takeover_if_it_is_redundant() {
     }
     assert!(redundant_count >= 5, "{redundant_count}");
 }
+
+/// The search for the end probes about 175 slots ahead, and then every 1,024th slot while it finds segments.
+#[lantern_virtual_time::test]
+async fn unreadable_empty_slots_cause_few_seals_and_delay_no_commit_by_10_seconds() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, "lab").await;
+    for commit_index in 0..40 {
+        assert_eq!(cluster.commit_row(owner, "lab", &commit_index.to_string()).await.status, 200);
+    }
+    sleep_seconds(1).await;
+    cluster.store.set_missing_key_filter(|key| {
+        let slot = key.strip_prefix("streams/").and_then(|key| key.split_once('/')?.1.parse().ok());
+        !matches!(slot, Some(170..400 | 3000..4000))
+    });
+    cluster.kill_node(owner);
+    let start_time = Instant::now();
+    while cluster.commit_row((owner + 1) % 3, "lab", "last").await.status != 200 {
+        assert!(start_time.elapsed() < MAX_OUTAGE);
+    }
+    assert!(start_time.elapsed() < MAX_OUTAGE, "{:?}", start_time.elapsed());
+    let object_count = cluster.store.inspect_keys("streams/").len();
+    assert!(object_count < 100, "{object_count}");
+}
