@@ -447,7 +447,7 @@ def open_overtaken_store(cluster, tenant, run_other_load):
 @pytest.mark.parametrize("writes_row", [False, True])
 def test_deletion_completes_although_other_loads_overtake_it(cluster, tenant, arguments, writes_row):
     def run_other_load():
-        rows = [{"id": "a", "text": "log"}] * writes_row
+        rows = [{"id": "a", "text": "log", "_langchain_store": "embedding"}] * writes_row
         return tenant.load(rows, edges=[{"source": "c", "label": "cites", "target": "d"}])
 
     with open_overtaken_store(cluster, tenant, run_other_load) as store:
@@ -474,6 +474,9 @@ def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
     tenant.load({"id": text, "text": text} for text in VECTORS)
     store.delete(delete_all=True)
     assert tenant.describe()["row_count"] == len(VECTORS)
+    with pytest.raises(ValueError, match="mark_documents"):
+        store.delete(filter={"$id": "log"})
+    assert (store.mark_documents(), store.mark_documents({})) == (0, len(VECTORS))
     store.delete(filter={"$id": "log"})
     assert get_ids(store.similarity_search("log", hybrid=True)) == ["sealed log"]
 

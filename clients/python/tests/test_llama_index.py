@@ -262,20 +262,8 @@ def test_scalar_operator_detects_a_nested_list(tenant, key, metadata, operator):
     assert list_node_ids(store) == ["list"]
 
 
-@pytest.mark.parametrize(
-    ("operator", "value", "condition"),
-    [
-        ("contains", "a", "and"),
-        ("any", ["a"], "and"),
-        ("all", ["a", "b"], "and"),
-        pytest.param(
-            "contains",
-            "a",
-            "not",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="excluded lists are not read"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("condition", ["and", "not"])
+@pytest.mark.parametrize(("operator", "value"), [("contains", "a"), ("any", ["a"]), ("all", ["a", "b"])])
 def test_list_operator_detects_a_match_in_an_inner_list(tenant, operator, value, condition):
     store = LanternVectorStore(tenant)
     filters = MetadataFilters(filters=create_filters("tags", operator, value).filters, condition=condition)
@@ -285,6 +273,14 @@ def test_list_operator_detects_a_match_in_an_inner_list(tenant, operator, value,
     with pytest.raises(ValueError, match="only in an inner list of 'tags' in the node 'inner'"):
         store.delete_nodes(filters=filters)
     assert list_node_ids(store) == ["inner", "outer"]
+
+
+@pytest.mark.parametrize(("tags", "operand"), [(["a"], ["a"]), ([], []), ([[["a"]]], "a"), ([[True]], 1)])
+def test_negated_contains_does_not_omit_a_node_silently(tenant, tags, operand):
+    store, condition = LanternVectorStore(tenant), MetadataFilter(key="tags", operator="contains", value=operand)
+    store.add([TextNode(id_="node", metadata={"tags": tags}, embedding=[1, 0])])
+    with pytest.raises(ValueError, match="of 'tags' in the node 'node'"):
+        store.query(VectorStoreQuery([1, 0], filters=MetadataFilters(filters=[condition], condition="not")))
 
 
 def test_list_operand_of_contains_does_not_delete_a_node_that_equals_it(tenant):
@@ -408,7 +404,10 @@ def test_loaded_index_that_records_its_text_nodes_returns_them_beside_another_in
     first, _ = (VectorStoreIndex([TextNode(id_=node_id, text="seal")], **options) for node_id in "ab")
     storage.persist(tmp_path)
     storage = StorageContext.from_defaults(vector_store=LanternVectorStore(tenant), persist_dir=tmp_path)
-    index = load_index_from_storage(storage, first.index_id, embed_model=EMBEDDING)
+    # Without the argument, the index would not record its new nodes, and its retriever would omit them.
+    with pytest.raises(ValueError, match="store_nodes_override"):
+        load_index_from_storage(storage, first.index_id, embed_model=EMBEDDING).as_retriever().retrieve("seal")
+    index = load_index_from_storage(storage, first.index_id, embed_model=EMBEDDING, store_nodes_override=True)
     assert [result.node_id for result in index.as_retriever().retrieve("seal")] == ["a"]
 
 
@@ -422,7 +421,6 @@ def test_retriever_from_before_a_further_image_does_not_hide_text_nodes_silently
         retriever.retrieve("seal")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the index resembles one that records text nodes")
 def test_reused_id_in_the_document_store_does_not_hide_text_nodes_silently(tenant):
     index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
     nodes = [TextNode(id_="a", text="seal"), TextNode(id_="b", text="lease")]

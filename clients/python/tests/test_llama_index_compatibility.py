@@ -77,8 +77,12 @@ def test_stores_read_every_node_and_relation(tenant, old_content):
     [node] = graph_store.get_llama_nodes(["source"])
     assert (node.text, node.ref_doc_id) == (SOURCE_NODE.text, "book")
     assert sorted(graph_store.get_triplets(entity_names=["seal"]), key=str) == TRIPLETS
-    assert graph_store.vector_query(VectorStoreQuery([1, 0], 10))[0] == [SEAL_WITHOUT_EMBEDDING]
+    with pytest.raises(ValueError, match="mark_entities"):
+        graph_store.vector_query(VectorStoreQuery([1, 0], 10))
     assert read_content(tenant) == old_content
+    assert [graph_store.mark_entities() for _ in range(2)] == [1, 0]
+    assert graph_store.vector_query(VectorStoreQuery([1, 0], 10))[0] == [SEAL_WITHOUT_EMBEDDING]
+    assert graph_store.get(ids=[LEASE.id]) == [LEASE]
 
 
 def test_stores_update_every_row_and_edge_in_place(tenant, old_content):

@@ -206,13 +206,13 @@ def test_langchain_deletion_keeps_the_documents_of_another_store(tenant, is_from
         tenant.load([{"id": "second", "text": "log", "b": [1, 0]}])
     if is_dropped:
         tenant.drop_field("b")
-    if is_from_old_release and is_dropped:
+    if is_from_old_release:
         with pytest.raises(ValueError, match="filter matches the row 'second'"):
             first_store.delete(filter={"text": "log"})
         assert list(read_fields(tenant)) == ["first", "second"]
-        first_store.delete(["first"], filter={"text": "log"})
-    else:
-        first_store.delete(filter={"text": "log"})
+        assert first_store.mark_documents() == 0
+        assert second_store.mark_documents({"$id": "second"} if is_dropped else None) == 1
+    first_store.delete(filter={"text": "log"})
     assert list(read_fields(tenant)) == ["second"]
 
 
@@ -361,13 +361,7 @@ def test_langchain_takeover_with_an_unknown_outcome_saves_each_document_once(ten
     [
         ("metadata", {"metadata": {}}),
         (None, {"year": 2020}),
-        pytest.param(
-            "metadata",
-            {"year": 2020},
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the row equals one that no store has written"
-            ),
-        ),
+        ("metadata", {"year": 2020}),
     ],
 )
 def test_langchain_deletion_keeps_a_document_of_release_0_4_0_after_an_import(
@@ -401,13 +395,7 @@ def test_langchain_store_deletes_its_documents_of_release_0_4_0_after_an_import(
     [
         (False, True),
         (True, False),
-        pytest.param(
-            True,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the row equals that of an entity without a vector"
-            ),
-        ),
+        (True, True),
     ],
 )
 def test_entity_search_reports_a_dropped_vector(tenant, import_tenant, is_from_old_release, is_imported):
@@ -438,3 +426,24 @@ def test_langchain_deletion_keeps_a_document_of_release_0_4_0_that_is_imported_d
     monkeypatch.setattr(langchain, "read_rows", read_rows_after_import)
     store.store.delete(filter={"text": "own"})
     assert list(read_fields(tenant)) == ["other"]
+
+
+@pytest.mark.parametrize(("row_count", "text_bytes"), [(10_001, 1), (70, 1_000_000)])
+def test_marking_exceeds_the_limits_of_one_commit_and_keeps_other_rows(tenant, row_count, text_bytes):
+    store = LangChainStore(tenant).store
+    VectorStore(tenant).add_ids(["node"])
+    langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="image").add_texts(["other"], ids=["other"])
+    other_rows = read_fields(tenant)
+    tenant.load({"id": index, "text": "a" + " " * text_bytes, "embedding": [1, 0]} for index in range(row_count))
+    assert [store.mark_documents({}) for _ in range(2)] == [row_count, 0]
+    tenant.drop_field("embedding")
+    store.delete(filter={"text": {"$exists": True}})
+    assert read_fields(tenant) == other_rows
+
+
+def test_adding_a_document_again_keeps_its_edges(tenant, store_class):
+    store = store_class(tenant)
+    store.add_ids(["a"])
+    tenant.commit(Transaction().upsert_edge("review", "cites", "a"))
+    store.add_ids(["a"])
+    assert [edge["source"] for edge in tenant.query({"type": "edges"})["results"][0]["edges"]] == ["review"]

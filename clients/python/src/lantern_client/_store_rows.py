@@ -152,6 +152,23 @@ class StoreWriter:
             selection = _restrict_filter(batch_filter, batch)
             self._commit_transaction(Transaction().delete_where(selection, max_rows=len(batch)))
 
+    def mark_rows(self, filter: Filter, fields: Mapping[str, Any]) -> int:
+        """Sets `fields` in the rows that match `filter`, and returns their count."""
+        self.commit_barrier(filter)
+        ids = [row["id"] for row in read_rows(self._tenant, filter, None, [])]
+        batches = list(split_ids(ids))
+        while batches:
+            batch = batches.pop()
+            selection = _restrict_filter(filter, batch)
+            try:
+                self._commit_transaction(Transaction().patch_where(selection, fields, max_rows=len(batch)))
+            except LanternError as error:
+                # A patch of few rows rewrites them, so large ones can exceed the size of a commit.
+                if error.code != "limit_exceeded" or len(batch) == 1:
+                    raise
+                batches += [batch[::2], batch[1::2]]
+        return len(ids)
+
     def delete_edges(self, keys: Sequence[tuple[str, str, str]]) -> None:
         """Each key has the source, the label and the target of one edge."""
         for start in range(0, len(keys), MAX_ID_COUNT):

@@ -23,8 +23,6 @@ class StoreSchema:
         self._active_schema: Schema = {"vectors": {}, "text": {}}
         # The incarnation, the drop generation and the vector fields at a time before `_active_schema` was read.
         self._cached_generation: tuple[object, ...] = ()
-        # Whether the lookup of the last vector search showed a drop of a field, or a change of the tenant's settings.
-        self.has_dropped_field = False
 
     def declare_fields(
         self, vector: VectorField | None, *, language: str | None = None, default_language: str = DEFAULT_LANGUAGE
@@ -67,7 +65,6 @@ class StoreSchema:
     def load_active_schema(self) -> Schema:
         """Returns the present schema for a vector search. A lookup, which needs no bucket request, checks the cache."""
         lookup = self._tenant._look_up_incarnation()
-        self.has_dropped_field = bool(lookup.get("vector_fields_generation"))
         generation = tuple(lookup.get(key) for key in ("incarnation", "vector_fields_generation", "vector_fields"))
         if generation != self._cached_generation or self._vector_field not in self._active_schema["vectors"]:
             pending_names = self.read_vector_fields() - self._active_schema["vectors"].keys()

@@ -236,11 +236,28 @@ class LanternVectorStore(VectorStore):
         selection = owner_filter if delete_all or filter is None else {"$and": [owner_filter, filter]}
         if ids is None:
             writer.commit_barrier(selection)
-            selection = self._exclude_unmarked_rows(selection, delete_all, writer.commits.generation.generation)
+            # Such a row may be unrelated to any store, or a document of release 0.4.0 whose vector field was dropped.
+            has_no_owner: Filter = {name: {"$exists": False} for name in (OWNER_FIELD, self._vector_field)}
+            if not delete_all and (rows := sample_rows(self._tenant, {"$and": [selection, has_no_owner]}, 1)):
+                raise ValueError(
+                    f"filter matches the row {rows[0]['id']!r}, which has neither {self._vector_field!r} nor "
+                    f"{OWNER_FIELD!r}, so its store is unknown; call mark_documents() of that store, or pass ids"
+                )
+            selection = {"$and": [selection, {"$not": has_no_owner}]}
             ids = [row["id"] for row in read_rows(self._tenant, selection, None, [])]
         self._check_filter_paths(filter or {})
         writer.delete_rows(selection, ids)
         return True
+
+    def mark_documents(self, filter: Filter | None = None) -> int:
+        """Makes rows that name no store, such as those of release 0.4.0, this store's. Returns their count.
+
+        It takes those with the text field that match `filter`, or by default those with this store's vector.
+        """
+        self._check_filter_paths(filter or {})
+        selection: Filter = {self._vector_field: {"$exists": True}} if filter is None else filter
+        unmarked_rows = [self._owner_filter, {OWNER_FIELD: {"$exists": False}}, *([selection] if selection else [])]
+        return StoreWriter(self._tenant).mark_rows({"$and": unmarked_rows}, {OWNER_FIELD: self._vector_field})
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         ids = [str(row_id) if isinstance(row_id, uuid.UUID) else row_id for row_id in collect_ids(ids)]
@@ -373,31 +390,6 @@ class LanternVectorStore(VectorStore):
             # Without the `read` scope, a dropped field cannot be told from a pending one.
             return self._owner_filter
         return {"$or": [self._owner_filter, {"$and": [{self._text_field: {"$exists": True}}, orphaned_rows]}]}
-
-    def _exclude_unmarked_rows(self, selection: Filter, delete_all: bool, drop_generation: int | None) -> Filter:
-        """Restricts a deletion without ids among the rows that have neither `OWNER_FIELD` nor this store's vector.
-
-        Such a row may be unrelated to any store, so `delete_all` keeps it. If it has another vector, it may be a
-        document that another store wrote up to release 0.4.0, so a filter keeps it too. If it has none and a field
-        was dropped, it can be a document of either store, and this raises `ValueError`. An export omits the drops, so
-        a row with every other field that this store writes raises that error whatever `drop_generation` is.
-        """
-        alternatives: list[Filter] = [{name: {"$exists": True}} for name in (OWNER_FIELD, self._vector_field)]
-        if not delete_all:
-            absent_names = [OWNER_FIELD, *self._schema.read_vector_fields()]
-            has_no_owner: Filter = {name: {"$exists": False} for name in absent_names}
-            ambiguous_rows = dict(has_no_owner)
-            if not drop_generation and self._metadata_field is not None:
-                ambiguous_rows[self._metadata_field] = {"$exists": True}
-            if rows := sample_rows(self._tenant, {"$and": [selection, ambiguous_rows]}, 1):
-                raise ValueError(
-                    f"filter matches the row {rows[0]['id']!r}, which has neither a vector nor {OWNER_FIELD!r}, "
-                    "so it may be another store's document whose vector field was dropped; "
-                    "pass the ids to delete, or add this store's documents again"
-                )
-            # An import can write another ambiguous row after that query.
-            alternatives.append({**has_no_owner, "$not": ambiguous_rows})
-        return {"$and": [selection, {"$or": alternatives}]}
 
     def _check_filter_paths(self, filter: Filter) -> None:
         """Raises an error if `filter` names part of a document by a wrong path, under which `$ne` matches every row."""

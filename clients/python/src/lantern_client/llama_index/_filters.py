@@ -8,7 +8,7 @@ import functools
 import operator
 import re
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 from llama_index.core.vector_stores.types import FilterCondition, FilterOperator, MetadataFilter, MetadataFilters
 
@@ -35,16 +35,6 @@ MISSING_DOCUMENT_ID = "None"
 LIST_KEYS_FIELD = "_list_keys"
 
 
-class ScalarMatch(NamedTuple):
-    """The rows whose value of `key`, or an element of it, matches the positive form of a scalar operator."""
-
-    key: str
-    path: str
-    filter: Filter
-    # Whether the operator excludes these rows, so that they are in no result.
-    is_negated: bool
-
-
 class FilterConversion:
     """The `filter` that equals `filters` for the rows that pass `check_rows`.
 
@@ -58,14 +48,20 @@ class FilterConversion:
         self._field = field
         self._implied_paths = implied_paths
         self._filters = filters or MetadataFilters(filters=[])
-        all_conditions = list(_iterate_conditions(self._filters))
-        conditions = [pair for pair in all_conditions if pair[0].operator in SCALAR_OPERATORS]
-        self._checked_conditions = [
-            condition for condition, _ in all_conditions if condition.operator in SCALAR_OPERATORS + LIST_OPERATORS
+        conditions = [
+            (condition, is_negated)
+            for condition, is_negated in _iterate_conditions(self._filters)
+            if condition.operator in SCALAR_OPERATORS + LIST_OPERATORS
         ]
+        self._checked_conditions = [condition for condition, _ in conditions]
         # The paths that `check_rows` reads.
         self.checked_paths = list({f"{field}.{condition.key}": None for condition in self._checked_conditions})
-        self.scalar_matches = [self._create_scalar_match(condition, is_negated) for condition, is_negated in conditions]
+        # The rows that need `check_rows` even if they are in no result.
+        self.list_filters = [
+            self._create_list_filter(condition, is_negated)
+            for condition, is_negated in conditions
+            if is_negated or condition.operator in SCALAR_OPERATORS
+        ]
         # The key and the timestamps of each condition that `candidate_filter` compares by instant.
         self._timestamp_operands: list[tuple[str, set[str]]] = []
         self.candidate_filter = self._convert_filters(self._filters, is_exact=False)
@@ -89,10 +85,19 @@ class FilterConversion:
                 for values in _iterate_lists(row["fields"].get(self._field), condition.key):
                     _check_list(values, condition, row["id"])
 
-    def _create_scalar_match(self, condition: MetadataFilter, is_negated: bool) -> ScalarMatch:
-        path = f"{self._field}.{condition.key}"
-        matches = _create_positive_filter(path, condition.operator, _get_values(condition), is_exact=False)
-        return ScalarMatch(condition.key, path, matches, is_negated)
+    def _create_list_filter(self, condition: MetadataFilter, is_negated: bool) -> Filter:
+        """Matches the rows in which the positive form of `condition` may hold only by Lantern's rules for lists."""
+        path, values = f"{self._field}.{condition.key}", _get_values(condition)
+        matches = _create_positive_filter(path, condition.operator, values, is_exact=False)
+        if not is_negated:
+            return {"$and": [matches, {LIST_KEYS_FIELD: condition.key}]}
+        # A missed list would omit its node from the result of a negated condition. `LIST_KEYS_FIELD` is absent in
+        # release 0.4.0 and outdated after a patch, so this uses `$elemMatch`, which reads each such list.
+        is_list: Filter = {"$elemMatch": {"$exists": True}}
+        if condition.operator in SCALAR_OPERATORS:
+            return {"$and": [matches, {path: is_list}]}
+        has_list_operand = any(isinstance(value, list) for value in values)
+        return matches if has_list_operand else {"$and": [matches, {path: {"$elemMatch": is_list}}]}
 
     def _convert_filters(self, filters: MetadataFilters | MetadataFilter, *, is_exact: bool) -> Filter:
         """An empty list of filters matches every row."""

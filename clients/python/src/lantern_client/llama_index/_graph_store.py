@@ -19,6 +19,7 @@ from .._blocking import Tenant
 from .._store_rows import (
     GRAPH_NODE_ROWS,
     MAX_ID_COUNT,
+    StoreWriter,
     collect_ids,
     read_rows,
     reject_arguments,
@@ -26,11 +27,15 @@ from .._store_rows import (
     split_ids,
 )
 from ..types import Edge, EdgesQuery, Filter, Row
-from ._filters import LIST_KEYS_FIELD, create_property_filter
+from ._filters import create_property_filter
 from ._row_store import TEXT_FIELD, TEXT_MODES, VECTOR_FIELD, NewRow, RowStore
 
 # An entity that is written without a vector has this field, which tells it from one whose vector was dropped.
 OMITTED_VECTOR_FIELD = "_omits_embedding"
+UNMARKED_ENTITY_ROWS: Filter = {
+    "node_type": "entity",
+    **{name: {"$exists": False} for name in (VECTOR_FIELD, OMITTED_VECTOR_FIELD)},
+}
 
 
 class LanternPropertyGraphStore(PropertyGraphStore):
@@ -144,6 +149,11 @@ class LanternPropertyGraphStore(PropertyGraphStore):
     async def avector_query(self, query: VectorStoreQuery, **kwargs: Any) -> tuple[list[LabelledNode], list[float]]:
         return await asyncio.to_thread(self.vector_query, query, **kwargs)
 
+    def mark_entities(self) -> int:
+        """Lets a vector search skip the entities that have no vector now. Returns the count of those it has marked."""
+        entities = self._rows.create_filter(UNMARKED_ENTITY_ROWS)
+        return StoreWriter(self.client).mark_rows(entities, {OMITTED_VECTOR_FIELD: True})
+
     def structured_query(self, query: str, param_map: dict[str, Any] | None = None) -> Any:
         raise NotImplementedError("Lantern has no query language; send a traversal with client.query()")
 
@@ -157,15 +167,11 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         def find_id(*members: Filter) -> str | None:
             return next((row["id"] for row in sample_rows(self.client, self._rows.create_filter(*members), 1)), None)
 
-        lost_vector: Filter = {name: {"$exists": False} for name in (VECTOR_FIELD, OMITTED_VECTOR_FIELD)}
-        if not self._rows.schema.has_dropped_field:
-            # Release 0.4.0 wrote neither `OMITTED_VECTOR_FIELD` nor `LIST_KEYS_FIELD`, so only the tenant's drops show
-            # that one of its entities may have lost a vector. A later row shows it by itself, also after an import.
-            lost_vector = {**lost_vector, LIST_KEYS_FIELD: {"$exists": True}}
-        if (node_id := find_id(*filters, lost_vector)) is not None:
+        if (node_id := find_id(*filters, UNMARKED_ENTITY_ROWS)) is not None:
             raise ValueError(
                 f"the entity {node_id!r} has no vector, which a drop of the field or a write may have removed; "
-                "pass the entities with their embeddings to upsert_nodes(), or build the index in a new tenant"
+                "pass the entities with their embeddings to upsert_nodes(), build the index in a new tenant, or call "
+                "mark_entities() if release 0.4.0 wrote them without one"
             )
         has_vector: Filter = {"node_type": "entity", VECTOR_FIELD: {"$exists": True}}
         if not has_results and find_id(*filters) is not None and find_id(has_vector) is None:

@@ -62,14 +62,8 @@ class RowStore:
     def convert_filters(self, filters: MetadataFilters | None, implied_paths: Mapping[str, str]) -> FilterConversion:
         """Also checks rows that `filters` exclude, which the caller's check of its results cannot see."""
         conversion = FilterConversion(filters, self._metadata_field, implied_paths)
-        list_filters: list[Filter] = []
-        for key, path, matches, is_negated in conversion.scalar_matches:
-            # A missed list would omit its node from the result of a negated condition. `LIST_KEYS_FIELD` is absent in
-            # release 0.4.0 and outdated after a patch, so that case uses `$elemMatch`, which reads each such list.
-            has_list: Filter = {path: {"$elemMatch": {"$exists": True}}} if is_negated else {LIST_KEYS_FIELD: key}
-            list_filters.append({"$and": [matches, has_list]})
-        if list_filters:
-            filter = self.create_filter({"$or": list_filters})
+        if conversion.list_filters:
+            filter = self.create_filter({"$or": conversion.list_filters})
             scan: ScanQuery = {"type": "scan", "filter": filter, "select": conversion.checked_paths}
             for page in self.tenant.query_pages(scan):
                 conversion.check_rows(page["rows"])

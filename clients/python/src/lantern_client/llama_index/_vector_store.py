@@ -138,8 +138,9 @@ class LanternVectorStore(BasePydanticVectorStore):
         if hidden_count > 0 and (named_count == 0 or (index is not None and _has_recorded_ids(index, node_ids))):
             raise ValueError(
                 "node_ids names no stored text node, or only ids that an ImageNode or IndexNode has had, as in "
-                "as_retriever() of an index with such a node; "
-                "use VectorIndexRetriever(index) to search all nodes, or a filter on _node_type to omit the text nodes"
+                "as_retriever() of an index with such a node; use VectorIndexRetriever(index) to search all nodes, "
+                "or a filter on _node_type to omit the text nodes; "
+                "load an index that was built with store_nodes_override with that argument"
             )
 
 
@@ -154,14 +155,8 @@ def _find_calling_index() -> VectorStoreIndex | None:
 
 
 def _has_recorded_ids(index: VectorStoreIndex, node_ids: list[str]) -> bool:
-    """Returns whether `index` has recorded each of `node_ids` for an image or index node.
-
-    With `store_nodes_override`, which is not persisted, it records text nodes too. Its document store has those.
-    """
-    if index._store_nodes_override or any(node_id not in index.index_struct.nodes_dict for node_id in node_ids):
-        return False
-    nodes = (index.docstore.get_document(node_id, raise_error=False) for node_id in node_ids)
-    return all(node is None or isinstance(node, RECORDED_NODE_CLASSES) for node in nodes)
+    """Returns whether `index` has recorded each of `node_ids`, although it does not record every text node."""
+    return not index._store_nodes_override and all(node_id in index.index_struct.nodes_dict for node_id in node_ids)
 
 
 def _list_class_names(classes: Sequence[type[BaseNode]]) -> list[str]:
