@@ -6,12 +6,15 @@ import re
 import subprocess
 import sys
 import time
+import urllib.request
 from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from langchain_core.embeddings import DeterministicFakeEmbedding
 
 from lantern_client import Transaction
+from lantern_client.langchain import LanternVectorStore
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS
 
 MANUAL = (REPOSITORY / "docs/clients.md").read_text()
@@ -39,6 +42,38 @@ def test_permission_sample_finds_more_folders_than_one_page_holds(tenant):
     for principal, expected_count in [("ada", 1500), ("bob", 1), ("eve", 0)]:
         permission_filter = sample["create_permission_filter"](tenant, [principal])
         assert tenant.query({"type": "count"}, filter=permission_filter)["results"][0]["count"] == expected_count
+
+
+def read_edges(tenant):
+    edges = tenant.query({"type": "edges"}, linearizable=True)["results"][0]["edges"]
+    return {(edge["source"], edge["target"]) for edge in edges}
+
+
+def test_commit_of_the_api_page_keeps_incoming_edges(cluster, tenant):
+    blocks = re.findall(r"^```json\n(.*?)^```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL | re.MULTILINE)
+    commit = next(block for block in blocks if "delete_where" in block)
+    tenant.put_schema()
+    edges = [("review", "paper:12:0"), ("paper:12:0", "outdated"), ("paper:12:1", "outdated")]
+    tenant.load(
+        ({"id": f"paper:12:{index}", "paper": "paper:12"} for index in range(2)),
+        edges=[{"source": source, "label": "cites", "target": target} for source, target in edges],
+    )
+    url = f"{cluster.urls[0]}/v1/tenants/{tenant.name}/commit"
+    urllib.request.urlopen(url, commit.encode(), timeout=TIMEOUT_SECONDS).close()
+    assert read_edges(tenant) == {("review", "paper:12:0"), ("paper:12:0", "paper:5")}
+    assert list(read_rows(tenant)) == ["paper:12:0"]
+
+
+def test_langchain_sample_replaces_a_source_and_keeps_incoming_edges(tenant):
+    sample, store = {}, LanternVectorStore(tenant, DeterministicFakeEmbedding(size=2))
+    exec(re.search(r"^```python\n(def replace_source.*?)^```", MANUAL, re.DOTALL | re.MULTILINE)[1], sample)
+    for source in ("manual", "other"):
+        sample["replace_source"](store, source, ["first", "second"])
+    tenant.commit(Transaction().upsert_edge("other:0", "cites", "manual:0"))
+    sample["replace_source"](store, "manual", ["new"])
+    assert read_edges(tenant) == {("other:0", "manual:0")}
+    texts = {row_id: fields["text"] for row_id, fields in read_rows(tenant).items()}
+    assert texts == {"manual:0": "new", "other:0": "first", "other:1": "second"}
 
 
 def test_recipe_for_a_bad_deploy_keeps_later_revocations_and_deletions(tenant):

@@ -74,7 +74,7 @@ class Library:
         """Adds or replaces `paper` in one transaction, and returns its chunk count.
 
         A search sees the old chunks, vectors, permissions and citations or the new ones, never a mixture. Citations of
-        this paper by others are kept.
+        this paper and of its chunks by others are kept.
         """
         paper_row_id = f"paper:{paper.id}"
         authors = [{"name": name, "rank": rank} for rank, name in enumerate(paper.authors, 1)]
@@ -87,7 +87,7 @@ class Library:
         }
         transaction = (
             Transaction()
-            .delete_where(create_chunk_filter(paper.id), max_rows=MAX_ROW_COUNT)
+            .delete_where(create_chunk_filter(paper.id), edges="out", max_rows=MAX_ROW_COUNT)
             .delete_edges(source=paper_row_id, label="cites")
             .upsert(paper_row_id, {"title": paper.title, "authors": authors, "groups": groups})
         )

@@ -10,7 +10,7 @@ import pytest
 from mcp import ClientSession, StdioServerParameters
 from mcp.client.stdio import stdio_client
 
-from lantern_client import Client
+from lantern_client import Client, Transaction
 from local_cluster import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 from research_assistant.__main__ import parse_arguments, run_command
 from research_assistant.embedding import Embedder
@@ -66,6 +66,16 @@ def test_counts_pages_authors_recency_and_related_papers(library):
     library.share_paper("old", ["staff"], ["lab"])
     assert library.count_passages("wing", ["lab"]) == (1, {"new": 1})
     assert library.count_passages("wing", ["staff"]) == (2, {"old": 1, "wings": 1})
+
+
+def test_replacement_keeps_the_incoming_edges_of_a_paper_and_its_chunks(library, tenant):
+    library.replace_paper(BREAD, ["lab"])
+    targets = ["chunk:bread:0", "paper:bread"]
+    tenant.commit(Transaction().upsert_edge("review", "cites", targets[0]).upsert_edge("review", "cites", targets[1]))
+    library.replace_paper(BREAD, ["lab"])
+    assert [
+        edge["target"] for edge in tenant.query({"type": "edges", "label": "cites"})["results"][0]["edges"]
+    ] == targets
 
 
 def test_ranking_controls(library):
