@@ -1,14 +1,16 @@
 """Tokens with the scope `query`, their filters, and their use from browsers."""
 
 import json
+import re
+import shlex
 import subprocess
 import urllib.error
 import urllib.request
 
 import pytest
 
-from lantern_client import Client, Transaction
-from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
+from lantern_client import Client, LanternError, Transaction
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 
 ORIGIN = "https://app.example.org"
 TOKEN_FILTER = {"readers": "ann"}
@@ -151,6 +153,43 @@ def test_search_of_several_tenants_needs_the_right_to_query_each(deployment, tok
         assert find_status(create_token(scope), {"name": "shared"}, {"name": "absent"}) == 403
     assert find_status(token, {"name": "shared", "filter": {"$not": REACHABLE}}) == 403
     assert find_status(None, {"name": "shared"}) == 401
+
+
+def test_token_of_the_manual_follows_edges_to_more_folders_than_a_token_can_list(deployment):
+    manual = (REPOSITORY / "docs/access.md").read_text()
+    command = re.search(r"^```sh\n([^`]*\$reachable[^`]*)```", manual, re.MULTILINE)[1].replace("\\\n", "")
+    token = run_lantern(*(deployment.key_path if word == "keys.json" else word for word in shlex.split(command)[1:]))
+    tenant, folder_ids = deployment.client.get_tenant("notes"), [f"folder:{index:036}" for index in range(1001)]
+    tenant.put_schema()
+    edges = [{"source": "user:ann", "label": "reads", "target": folder_id} for folder_id in folder_ids[1:]]
+    edges += [{"source": folder_id, "label": "contains", "target": f"{folder_id}:note"} for folder_id in folder_ids]
+    tenant.load(({"id": folder_id + suffix} for folder_id in folder_ids for suffix in ("", ":note")), edges=edges)
+
+    def list_ids():
+        _, reply = deployment.query(token, "notes", {"queries": [{"type": "scan"}]})
+        return [row["id"].removesuffix(":note") for row in reply["results"][0]["rows"]]
+
+    assert list_ids() == folder_ids[1:]
+    tenant.commit(Transaction().delete_edges(source="user:ann", target=folder_ids[1]))
+    assert list_ids() == folder_ids[2:]
+    with pytest.raises(subprocess.CalledProcessError):
+        deployment.create_token("--filter", json.dumps({"folder": {"$in": folder_ids}}))
+
+
+@pytest.mark.parametrize("token_bytes", [32 << 10, 60_000, 200_000])
+def test_oversized_token_gets_an_error_that_names_the_cause(deployment, token_bytes):
+    with (
+        Client(deployment.urls, token="x" * token_bytes, timeout=TIMEOUT_SECONDS) as client,
+        pytest.raises(LanternError, match=r"headers exceed 32768 bytes.*\$reachable") as error,
+    ):
+        client.get_tenant("shared").query({"type": "count"})
+    assert error.value.code == "limit_exceeded"
+
+
+def test_token_just_below_the_limit_of_the_headers_is_accepted(deployment):
+    token = deployment.create_token("--filter", json.dumps({"readers": {"$in": ["ann", "x" * 23_800]}}))
+    assert len(token) > 31 << 10
+    assert deployment.query(token, "shared", {"queries": [{"type": "count"}]})[1]["results"][0]["count"] == 20
 
 
 def nest_filter(operand, level_count, sibling):

@@ -2,6 +2,8 @@
 
 /// The size of a request body.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// The request line and the headers, which include the token.
+pub const MAX_HEAD_BYTES: usize = 32 << 10;
 /// The operations of a commit, and separately its preconditions.
 pub const MAX_OPERATION_COUNT: usize = 10_000;
 /// The commits of one batch.

@@ -15,12 +15,12 @@ use std::{
 
 use axum::response::Response;
 use futures::{FutureExt, future::BoxFuture};
-use hyper::{Request, Version, body::Incoming, service::Service};
+use hyper::{Request, Version, body::Incoming, header, service::Service};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
-use lantern_api::{ApiError, ErrorCode};
+use lantern_api::{ApiError, ErrorCode, limits::MAX_HEAD_BYTES};
 use lantern_runtime::{Pool, Runtime, Task};
 use lantern_scheduler::{MemoryUse, TenantKey};
 use tokio::{
@@ -34,7 +34,7 @@ use tokio_rustls::TlsAcceptor;
 
 use self::{
     descriptor_share::{ConnectionCount, DescriptorShare},
-    head_timeout::{ConnectionPhase, HeadTimeoutStream},
+    head_timeout::{ConnectionPhase, HEAD_TERMINATOR, HeadTimeoutStream},
 };
 use crate::{
     ServerState,
@@ -52,8 +52,8 @@ pub(crate) const MAX_ACCEPT_QUEUE_LENGTH: u32 = 8192;
 const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// An HTTP/1.1 connection keeps its read buffer while it is idle. This also limits a request's head.
-const READ_BUFFER_BYTES: usize = 32 << 10;
+/// An HTTP/1.1 connection keeps its read buffer while it is idle.
+const READ_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 /// The task and the buffers of an idle connection.
 const CONNECTION_BYTES: usize = 3 * READ_BUFFER_BYTES;
 /// All connections together have the memory share of one tenant. This is not a valid tenant name.
@@ -199,6 +199,20 @@ async fn refuse_request(request: Request<Incoming>) -> Result<Response, Infallib
     Ok(convert_error(ApiError::new(ErrorCode::Unavailable, message)))
 }
 
+/// The rest of an HTTP/1 head is unread, so its connection ends.
+fn refuse_oversized_head(version: Version) -> Response {
+    let mut response = convert_error(ApiError::limit_exceeded(format!(
+        "the request's headers exceed {MAX_HEAD_BYTES} bytes; if its token lists many ids, use \
+         $reachable in the token's filter, or tenant_prefix"
+    )));
+    if version < Version::HTTP_2 {
+        response
+            .headers_mut()
+            .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
+    }
+    response
+}
+
 impl Service<Request<Incoming>> for RequestService {
     type Response = Response;
     type Error = Infallible;
@@ -208,6 +222,10 @@ impl Service<Request<Incoming>> for RequestService {
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
         let arrival_time =
             self.phase.finish_head(&request).unwrap_or_else(|| self.backlog.get_earliest_arrival());
+        let header_bytes = request.headers().values().map(|value| value.len()).sum::<usize>();
+        if header_bytes > MAX_HEAD_BYTES || self.phase.is_head_truncated() {
+            return std::future::ready(Ok(refuse_oversized_head(request.version()))).boxed();
+        }
         if self.share == DescriptorShare::Refusal && request.uri().path().starts_with("/v1/") {
             return refuse_request(request).boxed();
         }
@@ -241,7 +259,7 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .keep_alive(is_reserved)
         .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(READ_BUFFER_BYTES);
+        .max_buf_size(READ_BUFFER_BYTES + HEAD_TERMINATOR.len());
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -250,6 +268,8 @@ async fn serve_connection(
         .max_concurrent_streams(MAX_CONCURRENT_STREAM_COUNT)
         // After a pause, every request that timed out at the client arrives already reset.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAM_COUNT as usize)
+        // Beyond this size, the reply has no body that names the cause.
+        .max_header_list_size(2 * MAX_HEAD_BYTES as u32)
         .max_frame_size(256 << 10)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);

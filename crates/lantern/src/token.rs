@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use lantern_api::{Filter, TenantName};
+use lantern_api::{Filter, TenantName, limits::MAX_HEAD_BYTES};
 use lantern_server::token::{Claims, Key, KeySet, Scope, TenantSelection};
 
 #[derive(Subcommand)]
@@ -101,7 +101,14 @@ pub fn run_command(command: TokenCommand) -> Result<()> {
             let mut claims = Claims::new(expires_at, tenants, scopes.into_iter().collect());
             (claims.filter, claims.subject) = (filter, subject.map(Into::into));
             claims.check_filter().map_err(anyhow::Error::msg)?;
-            println!("{}", find_key(&key_set, key_id.as_deref())?.sign_token(&claims));
+            let token = find_key(&key_set, key_id.as_deref())?.sign_token(&claims);
+            ensure!(
+                token.len() < MAX_HEAD_BYTES,
+                "the token has {} bytes, but a request's headers may have {MAX_HEAD_BYTES}; instead of a \
+                 list of ids, use $reachable in --filter, or --tenant-prefix",
+                token.len()
+            );
+            println!("{token}");
         }
     }
     Ok(())

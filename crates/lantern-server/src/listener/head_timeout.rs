@@ -1,6 +1,7 @@
-//! Limits the time from the first byte of a request head to its last, and records when it began.
+//! Limits the size of a request head and the time until its last byte, and records when it began.
 //!
 //! Hyper's own timeout starts when a connection becomes idle, so it has to be the idle timeout.
+//! Its own reply to an oversized head has no body, so it gets such a head cut off at the limit.
 
 use std::{
     io::{self, IoSlice},
@@ -12,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use hyper::{Request, Version, body::Body};
+use lantern_api::limits::MAX_HEAD_BYTES;
 use lantern_runtime::Timestamp;
 use parking_lot::Mutex;
 use tokio::{
@@ -23,6 +25,8 @@ use tokio::{
 use super::head_splitter::HeadSplitter;
 use crate::arrival::{FrameTracker, SocketBacklog};
 
+pub(super) const HEAD_TERMINATOR: &[u8] = b"\r\n\r\n";
+
 /// What the next bytes of a connection are. With HTTP/2, only the preface counts as a head.
 #[derive(Clone, Default)]
 pub(crate) struct ConnectionPhase(Arc<Mutex<PhaseState>>);
@@ -32,6 +36,9 @@ struct PhaseState {
     splitter: HeadSplitter,
     /// Whether a request has no response yet, or the server has answered the HTTP/2 preface.
     is_serving: bool,
+    /// The bytes of an incomplete HTTP/1 head that Hyper has got.
+    head_bytes: usize,
+    is_head_truncated: bool,
 }
 
 impl ConnectionPhase {
@@ -41,6 +48,10 @@ impl ConnectionPhase {
         state.is_serving = true;
         let body_length = request.body().size_hint().exact();
         (request.version() < Version::HTTP_2).then(|| state.splitter.finish_head(body_length))?
+    }
+
+    pub(crate) fn is_head_truncated(&self) -> bool {
+        self.0.lock().is_head_truncated
     }
 
     pub(crate) fn await_head(&self) {
@@ -92,9 +103,16 @@ impl<S> HeadTimeoutStream<S> {
 
     /// Returns how many of the next `bytes` of an HTTP/1 connection Hyper may read at once.
     fn take_bytes(&mut self, bytes: &[u8], earliest_time: Timestamp) -> usize {
-        let splitter = &mut self.phase.0.lock().splitter;
-        let byte_count = splitter.take_bytes(bytes, earliest_time);
-        self.pending_head.take_if(|_| !splitter.is_inside_head());
+        let state = &mut *self.phase.0.lock();
+        // While a request is served, the splitter takes its chunked body for a head.
+        let max_bytes =
+            if state.is_serving { bytes.len() } else { MAX_HEAD_BYTES - state.head_bytes };
+        let byte_count =
+            state.splitter.take_bytes(&bytes[..bytes.len().min(max_bytes)], earliest_time);
+        let is_inside_head = state.splitter.is_inside_head();
+        state.head_bytes =
+            if is_inside_head && !state.is_serving { state.head_bytes + byte_count } else { 0 };
+        self.pending_head.take_if(|_| !is_inside_head);
         byte_count
     }
 
@@ -137,6 +155,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for HeadTimeoutStream<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if let state @ PhaseState { head_bytes: MAX_HEAD_BYTES, .. } = &mut *self.phase.0.lock() {
+            (state.head_bytes, state.is_head_truncated) = (0, true);
+            buffer.put_slice(&HEAD_TERMINATOR[..HEAD_TERMINATOR.len().min(buffer.remaining())]);
+            return Poll::Ready(Ok(()));
+        }
         if let Some((mut bytes, earliest_time)) = self.withheld_input.take() {
             let length = bytes.len().min(buffer.remaining());
             let byte_count = self.take_bytes(&bytes[..length], earliest_time);

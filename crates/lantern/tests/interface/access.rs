@@ -231,3 +231,20 @@ async fn only_an_administrator_of_all_tenants_changes_quotas() {
     assert_eq!(run_with_token("settings", &tenant_token).await.unwrap()["quotas"], expected);
     assert_eq!(run_with_token("usage", &tenant_token).await.unwrap()["logical_bytes"], 0);
 }
+
+#[tokio::test]
+async fn oversized_token_gets_an_error_with_its_cause_in_both_http_versions() {
+    let cluster = start_secured_cluster(Vec::new()).await;
+    let url = format!("{}/v1/tenants", cluster.processes.get_node_url(0));
+    for builder in [reqwest::Client::builder(), reqwest::Client::builder().http2_prior_knowledge()]
+    {
+        let client = builder.no_proxy().build().unwrap();
+        for (token_bytes, expected_code) in
+            [(60_000, "limit_exceeded"), (30_000, "unauthenticated")]
+        {
+            let (_, reply) =
+                send_request(client.get(&url).bearer_auth("x".repeat(token_bytes))).await;
+            assert_eq!(reply["error"]["code"], expected_code, "{token_bytes}");
+        }
+    }
+}
