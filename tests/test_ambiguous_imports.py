@@ -23,7 +23,7 @@ def import_text(run_command, tenant, tmp_path):
     tenant.put_schema()
 
     def import_file(text, *flags, name="table.csv"):
-        (tmp_path / name).write_text(text)
+        (tmp_path / name).write_text(text, newline="")
         run_command("import", name, *flags)
         return read_records(run_command)
 
@@ -277,6 +277,119 @@ def test_ambiguous_array_or_object_needs_a_column_type(import_text, cells, colum
 )
 def test_missing_element_changes_no_other_element(import_text, cell, expected):
     assert import_text(format_column([cell])) == {"0": {"a": expected}}
+
+
+@pytest.mark.parametrize(
+    "records",
+    [
+        "17,2026-05-04 08:15:00,21.5\n18,2026-05-04 08:30:00,21.75\n",
+        "Ada,London\nGrace,Arlington\n",
+        "Ada,NA\nGrace,85\n",
+        "Ada,01234\nGrace,12345\n",
+        "unknown,true\n85,false\n",
+        'Ada,{staff}\nGrace,{}\nAlan,"{a,b}"\n',
+    ],
+)
+def test_first_record_of_a_file_without_a_header_is_not_lost(import_text, run_command, records):
+    assert "line 1 is either the header or a record" in get_error(import_text, records, "--generate-ids")
+    assert not read_records(run_command)
+    header = ",".join("abc"[: records.split("\n")[0].count(",") + 1])
+    assert len(import_text(f"{header}\n{records}", "--generate-ids", "--header-line=1")) == records.count("\n")
+
+
+@pytest.mark.parametrize(
+    ("text", "flags"),
+    [
+        ("name,age\nAda,36\n", []),
+        (",name,age\n0,Ada,36\n", []),
+        ("name,2026,age\nAda,x,36\n", []),
+        ("name,city\nAda,London\n", ["--text=name"]),
+        ("name,city\nAda,London\n", ["--column-type=city=string"]),
+    ],
+)
+def test_header_with_text_in_a_typed_column_needs_no_header_line(import_text, text, flags):
+    assert [fields["name"] for fields in import_text(text, "--generate-ids", *flags).values()] == ["Ada"]
+
+
+OFFICES = pd.DataFrame({"city": ["Oslo", "Lima"], "floor": [1, 2]})
+
+
+@pytest.mark.parametrize(
+    ("text", "flags"),
+    [
+        *((OFFICES.to_json(orient=orient), ["--generate-ids"]) for orient in ("columns", "index", "split", "table")),
+        (OFFICES.to_json(), []),
+        (OFFICES.to_json(), ["--id-key=city"]),
+        (json.dumps(OFFICES.to_dict("list")) + "\n\n", ["--generate-ids"]),
+        (json.dumps({"count": 2, "results": OFFICES.to_dict("records")}), ["--generate-ids"]),
+    ],
+)
+def test_table_in_one_json_object_is_not_stored_as_one_row(import_text, run_command, text, flags):
+    assert 'orient="records"' in get_error(import_text, text, *flags, name="table.json")
+    assert not read_records(run_command)
+    records = import_text(text, "--generate-ids", "--format=jsonl", name="table.json")
+    assert list(records.values()) == [json.loads(text)]
+
+
+@pytest.mark.parametrize("record", [{"body": "a", "tags": ["b"], "meta": {}}, {"id": "a", "authors": [{"name": "b"}]}])
+def test_single_json_record_needs_no_format(import_text, record):
+    [fields] = import_text(json.dumps(record), "--generate-ids", name="record.json").values()
+    assert fields == {name: value for name, value in record.items() if name != "id"}
+
+
+@pytest.mark.parametrize("footer", ["(2 rows)", "\n(3 rows)", "(2 Zeilen)", "\n(2 rows affected)"])
+@pytest.mark.parametrize("text", ["id\nash\nelm", "id|height\nash|1\nelm|2"])
+def test_row_count_of_a_sql_shell_is_not_a_record(import_text, text, footer):
+    assert import_text(f"{text}\n{footer}\n").keys() == {"ash", "elm"}
+
+
+@pytest.mark.parametrize("lines", [["(1 row)", "ash"], ["ash", '"(1 row)"'], ["ash", "(5 pieces)"]])
+def test_value_that_resembles_a_row_count_is_a_record(import_text, lines):
+    assert import_text("\n".join(["id", *lines])).keys() == {line.strip('"') for line in lines}
+
+
+@pytest.mark.parametrize("text", [" id \n-----\n ash\n(1 row)\n", "| id | a |\n|---|:-:|\n| ash | 1 |\n"])
+def test_line_below_the_header_of_a_formatted_table_is_not_a_record(import_text, run_command, text):
+    assert "line 2: the header is underlined" in get_error(import_text, text)
+    assert not read_records(run_command)
+
+
+@pytest.mark.parametrize("names", [["id", "a", "file"], ["id", "file", "a"]])
+def test_code_with_tabs_and_line_breaks_needs_no_quoting(import_text, names):
+    cells = ["all: app\n\tcc -o app main.c", "clean:\n\trm app\nall:\n\tif x\n\t\trm main.o"]
+    text = pd.DataFrame({"id": [0, 1], "a": cells, "file": "Makefile"})[names].to_csv(sep="\t", index=False)
+    assert [fields["a"] for fields in import_text(text, name="table.tsv").values()] == cells
+
+
+def test_commas_show_the_quoting_of_excel(import_text):
+    text = 'id\ta\r\n1\t"Dock 9, Hull"\r\n2\tUnknown\r\n'
+    assert import_text(text) == {"1": {"a": "Dock 9, Hull"}, "2": {"a": "Unknown"}}
+    for other_cell in ("Mill Road, Leeds", '"Unknown"'):
+        assert "a quote is ambiguous" in get_error(import_text, text.replace("Unknown", other_cell))
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (["[build] failed [urgent]", "{{a}} or {b}"], ["[build] failed [urgent]", "{{a}} or {b}"]),
+        (["[  7 250  31]", "[11 18]"], [[7, 250, 31], [11, 18]]),
+        (["[250   7]", "[1 2]"], [[250, 7], [1, 2]]),
+        (
+            ["{'colors': [red, 'a,b', NULL], 'size': 9}", "{'colors': [], 'size': 8}"],
+            [{"colors": ["red", "a,b", None], "size": 9}, {"colors": [], "size": 8}],
+        ),
+        (["[{'tags': [[lab a], [007]]}]"], [[{"tags": [["lab a"], ["007"]]}]]),
+        (["0.250", "14.375", "1208.000"], [0.25, 14.375, 1208]),
+        (["{1.50,12.25}", "{}"], [[1.5, 12.25], []]),
+    ],
+)
+def test_column_of_a_common_writer_needs_no_column_type(import_text, cells, expected):
+    assert [fields["a"] for fields in import_text(format_column(cells)).values()] == expected
+
+
+@pytest.mark.parametrize("cells", [["{'x': [inf, 0.5]}"], ["9.1", "10.10"], ["1E5", "12E45"], ['["]", 1 2]']])
+def test_similar_column_of_codes_or_malformed_values_needs_a_column_type(import_text, cells):
+    assert '--column-type "a=string"' in get_error(import_text, format_column(cells))
 
 
 def test_json_columns_of_fastparquet_are_parsed(run_command):

@@ -395,32 +395,19 @@ def test_resumption_detects_a_deletion_with_a_query_quota_of_zero(importer, tena
         return
     transaction, cause = {
         "row": (Transaction().patch("7", {"revision": 2}).delete(str(BATCH_SIZE - 1)), "deleted"),
-        "edge": (Transaction().delete_edges(source="a"), "deleted"),
+        "edge": (Transaction().delete_edges(source="a"), "may have changed its edges"),
     }[deleted_kind]
     tenant.commit(transaction)
     with pytest.raises(RuntimeError, match=rf"{cause}.*--restart"):
         importer.run_import(*arguments)
 
 
-# The edges fill several probes, and include a node with many edges, loops, and ends with and without rows.
-PROBED_EDGES = [
-    *((f"s{index}", "cites", str(index)) for index in range(0, 8000, 2)),
-    *(("hub", "cites", f"t{index}") for index in range(100)),
-    ("z", "cites", "z"),
-    ("z", "likes", "z"),
-]
-
-
-@pytest.mark.parametrize("deleted_edge", [None, PROBED_EDGES[7], ("hub", "cites", "t50"), ("z", "likes", "z")])
-def test_import_of_edges_is_resumed_beside_another_writer_without_queries(importer, tenant, deleted_edge):
+def test_import_of_edges_needs_a_restart_beside_another_writer_without_queries(importer, tenant):
     tenant.put_settings({"quotas": {"queries_per_second": 0}})
-    records = [dict(zip(["source", "label", "target"], edge, strict=True)) for edge in PROBED_EDGES]
-    (importer.directory / "edges.jsonl").write_text("\n".join(map(json.dumps, records)))
+    (importer.directory / "edges.jsonl").write_text('{"source": "a", "label": "cites", "target": "b"}')
     importer.interrupt_import("--concurrency=1", "edges.jsonl", "rows.jsonl")
-    transaction = Transaction().upsert("other", {})
-    tenant.commit(
-        transaction.delete_edges(**records[PROBED_EDGES.index(deleted_edge)]) if deleted_edge else transaction
-    )
-    with pytest.raises(RuntimeError, match=r"deleted.*--restart") if deleted_edge else contextlib.nullcontext():
+    tenant.commit(Transaction().upsert("other", {}))
+    with pytest.raises(RuntimeError, match=r"may have changed its edges.*--restart"):
         importer.run_import("edges.jsonl", "rows.jsonl")
-    assert tenant.describe()["row_count"] == 1 + (BATCH_SIZE if deleted_edge else ROW_COUNT)
+    importer.run_import("--restart", "edges.jsonl", "rows.jsonl")
+    assert tenant.describe()["row_count"] == 1 + ROW_COUNT

@@ -44,6 +44,9 @@ pub struct ImportArguments {
     /// Give each row without an id one that is derived from its file name, line and fields
     #[arg(long)]
     pub(crate) generate_ids: bool,
+    /// With --generate-ids, add the records beside rows whose ids were generated from other files
+    #[arg(long)]
+    pub(crate) append: bool,
     /// The label of edges that have none
     #[arg(long)]
     pub(crate) label: Option<String>,

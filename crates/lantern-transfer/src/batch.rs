@@ -14,6 +14,7 @@ use serde_json::Value;
 use crate::{
     ImportArguments,
     file_type::Format,
+    repetition::parse_generated_id,
     source::{
         Chunk, Dataset, InputFile, Location, MAX_CHUNK_RECORD_COUNT, Record, parse_exact_json,
         parse_vector,
@@ -27,16 +28,15 @@ pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// An upper bound of the JSON around the operations.
 const ENVELOPE_BYTES: usize = MAX_REQUEST_ID_BYTES + 64;
-/// The JSON of an `upsert` before its id.
-const UPSERT_PREFIX: &[u8] = br#"{"op":"upsert","id":""#;
 
 /// A record as the JSON of an operation.
 pub(crate) struct EncodedRecord {
     location: Location,
     key_hash: u64,
     is_edge: bool,
-    /// The other ids that releases up to format 3 may have generated for this record.
-    legacy_ids: Vec<String>,
+    pub(crate) has_generated_id: bool,
+    /// The id of a row, if it has the form of a generated one.
+    pub(crate) numeric_id: Option<u128>,
     pub(crate) json: Vec<u8>,
 }
 
@@ -48,14 +48,19 @@ pub(crate) struct EncodedChunk {
 
 pub(crate) fn encode_chunk(chunk: Chunk, file: &InputFile, dataset: &Dataset) -> EncodedChunk {
     let encode_record = |location, record: Result<Record>| -> Result<EncodedRecord> {
-        let ConvertedRecord { operation, key_hash, legacy_ids, .. } =
+        let ConvertedRecord { operation, key_hash, has_generated_id } =
             convert_record(record?, file, location, dataset)?;
         let is_edge = matches!(operation, Operation::UpsertEdge(_));
+        let numeric_id = match &operation {
+            Operation::Upsert(row) => parse_generated_id(&row.id),
+            _ => None,
+        };
         Ok(EncodedRecord {
             location,
             key_hash,
             is_edge,
-            legacy_ids,
+            has_generated_id,
+            numeric_id,
             json: serde_json::to_vec(&operation)?,
         })
     };
@@ -79,8 +84,6 @@ pub(crate) struct Batch {
     pub(crate) locations: Vec<Location>,
     /// The hash of each row id and edge, by which two batches that write one of them are ordered.
     pub(crate) key_hashes: Vec<u64>,
-    /// The offset in `operations` of the record of each legacy id, and that id.
-    pub(crate) legacy_ids: Vec<(usize, String)>,
     pub(crate) edge_count: usize,
     pub(crate) progress: f64,
 }
@@ -106,7 +109,6 @@ impl Batch {
         if !self.operations.is_empty() {
             self.operations.push(b',');
         }
-        self.legacy_ids.extend(record.legacy_ids.into_iter().map(|id| (self.operations.len(), id)));
         self.operations.extend(record.json);
         self.locations.push(record.location);
         self.key_hashes.push(record.key_hash);
@@ -115,15 +117,6 @@ impl Batch {
 
     pub(crate) fn decode_operations(&self) -> Result<Vec<Operation>> {
         Ok(serde_json::from_slice(&[b"[", &self.operations[..], b"]"].concat())?)
-    }
-
-    /// Replaces the generated id of each record by the last of its legacy ids for which `is_stored` holds.
-    pub(crate) fn apply_legacy_ids(&mut self, is_stored: impl Fn(&str) -> bool) {
-        for (offset, id) in self.legacy_ids.iter().filter(|(_, id)| is_stored(id)) {
-            let (prefix, remainder) = self.operations[*offset..].split_at_mut(UPSERT_PREFIX.len());
-            assert_eq!(prefix, UPSERT_PREFIX);
-            remainder[..id.len()].copy_from_slice(id.as_bytes());
-        }
     }
 
     /// Returns the body of a commit.
@@ -141,7 +134,6 @@ pub(crate) struct ConvertedRecord {
     pub(crate) operation: Operation,
     pub(crate) has_generated_id: bool,
     key_hash: u64,
-    legacy_ids: Vec<String>,
 }
 
 /// Makes the checks that a node would make, so that one record cannot abort a whole commit.
@@ -157,17 +149,11 @@ pub(crate) fn convert_record(
         has_generated_id.set(true);
         dataset.id_generator.generate_id(file, location, id_fields)
     };
-    let mut legacy_ids = Vec::new();
     let mut operation = match record {
         Record::Operation(operation) => check_id_key(operation, arguments.get_id_key())?,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
-        Record::Converted { fields, id_fields, legacy_readings } => {
-            convert_flat_record(fields, arguments, schema, |fields| {
-                let id = generate_id(&id_fields);
-                legacy_ids = legacy_readings.generate_ids(fields, generate_id);
-                legacy_ids.retain(|legacy_id| *legacy_id != id);
-                id
-            })?
+        Record::Converted { fields, id_fields } => {
+            convert_flat_record(fields, arguments, schema, |_| generate_id(&id_fields))?
         }
     };
     let (key, row_bytes) = match &mut operation {
@@ -184,12 +170,7 @@ pub(crate) fn convert_record(
         .try_for_each(|id| check_limit("the length of an id in bytes", id.len(), MAX_ID_BYTES))?;
     check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
     let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
-    Ok(ConvertedRecord {
-        operation,
-        has_generated_id: has_generated_id.get(),
-        key_hash,
-        legacy_ids,
-    })
+    Ok(ConvertedRecord { operation, has_generated_id: has_generated_id.get(), key_hash })
 }
 
 /// An export has its own ids. Fails if `--id-key` names a field that would give its row another.

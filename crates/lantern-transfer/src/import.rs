@@ -19,9 +19,9 @@ use crate::{
     commit_window::CommitWindow,
     declarations::{check_declared_fields, check_id_key_flag, check_label_flag},
     overload::OverloadRetries,
+    repetition::check_repeated_import,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
-    stored_records::{check_legacy_types, reuse_legacy_ids},
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
@@ -110,9 +110,8 @@ async fn prepare_import(
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
     check_label_flag(&dataset)?;
     check_id_key_flag(&dataset)?;
-    let row_count = description.as_ref().map_or(0, |description| description.row_count);
-    if row_count > 0 && dataset.arguments.generate_ids {
-        check_legacy_types(tenant, dataset.clone(), row_count).await?;
+    if description.as_ref().is_some_and(|description| description.row_count > 0) {
+        check_repeated_import(tenant, &dataset).await?;
     }
     match description {
         Some(description) if dataset.schema == existing_schema => Ok((dataset, description)),
@@ -309,13 +308,12 @@ async fn commit_batch(
     tenant: TenantClient,
     retries: OverloadRetries,
     mut request: BatchRequest,
-    mut batch: Batch,
+    batch: Batch,
     looks_up_first: bool,
 ) -> Result<(Batch, bool)> {
     if looks_up_first && let Ok(Some(_)) = request.find_commit(&tenant).await {
         return Ok((batch, false));
     }
-    reuse_legacy_ids(&tenant, &retries, &mut batch).await?;
     loop {
         let request_id = request.format_id();
         let encode_commit = |ticket: Option<&str>| batch.encode_body(&request_id, ticket);

@@ -1,10 +1,6 @@
 //! The check that the committed records of an interrupted import are not overwritten or deleted.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    pin::pin,
-    sync::Arc,
-};
+use std::{collections::HashMap, pin::pin, sync::Arc};
 
 use anyhow::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -13,7 +9,6 @@ use lantern_client::TenantClient;
 
 use crate::{
     batch::Batch,
-    edge_probes::probe_edges,
     import::read_chunks,
     overload::OverloadRetries,
     resumption::BatchRequest,
@@ -34,16 +29,16 @@ pub(crate) async fn find_record_change(
     let (retries, import_id) = (&OverloadRetries::default(), &state.import_id);
     // A later call could wait forever for one that `results` has begun and no longer polls.
     let allows_queries = retries.allows_queries(tenant).await;
-    let check_batch = |(index, mut batch): (usize, Batch)| async move {
+    let check_batch = |(index, batch): (usize, Batch)| async move {
         let mut request = BatchRequest::new(import_id, index);
         let Some(position) = request.find_commit(tenant).await? else { return Ok(None) };
-        let changes = find_row_changes(tenant, retries, &mut batch, position).await;
+        let changes = find_row_changes(tenant, retries, &batch, position).await;
         changes.map(|changes| Some((position, changes)))
     };
     let batches = read_batches(dataset.clone()).enumerate();
     let mut results = pin!(batches.map(check_batch).buffered(CONCURRENT_BATCH_COUNT));
     let (mut changes, mut uncommitted_count) = (HashMap::new(), 0);
-    let (mut committed_edges, mut edge_keys) = (CommittedEdges::default(), BTreeSet::new());
+    let mut committed_edges = CommittedEdges::default();
     let (mut positions, mut edge_positions) = (Vec::new(), Vec::new());
     while uncommitted_count < state.concurrency
         && let Some(records) = results.try_next().await?
@@ -55,11 +50,7 @@ pub(crate) async fn find_record_change(
         positions.push(position);
         edge_positions.extend((!edges.is_empty()).then_some(position));
         // The last committed record of a key decides.
-        if allows_queries {
-            edges.into_iter().for_each(|edge| committed_edges.add_edge(edge));
-        } else {
-            edge_keys.extend(edges.into_iter().map(|edge| [edge.source, edge.label, edge.target]));
-        }
+        edges.into_iter().for_each(|edge| committed_edges.add_edge(edge));
         for (key_hash, change) in row_changes {
             match change {
                 Some(change) => changes.insert(key_hash, change),
@@ -75,9 +66,7 @@ pub(crate) async fn find_record_change(
     let start_position = first_position.max(state.verified_position);
     match verify_exclusive_writes(tenant, retries, start_position, positions).await? {
         Some(position) => state.verified_position = position,
-        // After a later import, an overwritten edge prevents the resumption too, and no probe shows that.
-        None if state.is_superseded => return Ok(row_change.max(Some(RecordChange::Unknown))),
-        None => return Ok(row_change.max(probe_edges(tenant, retries, &edge_keys).await?)),
+        None => return Ok(row_change.max(Some(RecordChange::Unknown))),
     }
     Ok(row_change)
 }

@@ -6,114 +6,16 @@ use std::{
     collections::{BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
     iter::repeat_n,
-    sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result};
 use lantern_api::{
     CommitRequest, EdgesQuery, ErrorCode, GetQuery, NodeSet, Operation, Position, Precondition,
-    QueryRequest, ScanQuery, UpsertEdge, limits::MAX_RESULT_COUNT,
+    QueryRequest, UpsertEdge, limits::MAX_RESULT_COUNT,
 };
 use lantern_client::{Error, TenantClient, generate_request_id};
-use tokio::{sync::mpsc, task::spawn_blocking};
 
-use crate::{
-    batch::Batch,
-    overload::OverloadRetries,
-    source::{Dataset, MAX_CHUNK_RECORD_COUNT},
-};
-
-const LEGACY_LOOKUP_ERROR: &str = "cannot look up the ids that an earlier release generated";
-
-/// Fails if an earlier release has imported a CSV file of `dataset` under other column types.
-///
-/// It looks up the ids in question until they outnumber the tenant's `row_count`, and then reads all
-/// ids of the tenant instead.
-pub(crate) async fn check_legacy_types(
-    tenant: &TenantClient,
-    dataset: Arc<Dataset>,
-    row_count: u64,
-) -> Result<()> {
-    let (sender, mut receiver) = mpsc::channel(MAX_CHUNK_RECORD_COUNT);
-    let generator = spawn_blocking(move || {
-        dataset.generate_retyped_ids(|record| {
-            sender.blocking_send(record).map_err(|_| anyhow!("the check has ended"))
-        })
-    });
-    let (retries, mut id_count) = (OverloadRetries::default(), 0);
-    let (mut versions, mut has_all_rows) = (HashMap::new(), false);
-    loop {
-        let (mut records, mut ids) = (Vec::new(), Vec::new());
-        while ids.len() < MAX_RESULT_COUNT
-            && let Some(record) = receiver.recv().await
-        {
-            ids.extend(record.legacy_ids.iter().chain(&record.retyped_ids).cloned());
-            records.push(record);
-        }
-        if records.is_empty() {
-            return generator.await?;
-        }
-        id_count += ids.len() as u64;
-        if !has_all_rows {
-            has_all_rows = id_count > row_count && retries.allows_queries(tenant).await;
-            versions = match has_all_rows {
-                true => scan_versions(tenant, &retries).await,
-                false => read_versions(tenant, &retries, &ids, None).await,
-            }
-            .context(LEGACY_LOOKUP_ERROR)?;
-        }
-        for record in records {
-            if !record.legacy_ids.iter().any(|id| versions.contains_key(id))
-                && let Some(id) = record.retyped_ids.iter().find(|id| versions.contains_key(*id))
-            {
-                bail!(
-                    "{}: {}: a release up to 0.2.0 stored this record as the row {id:?}, with an id \
-                     that depends on column types which have changed since, so this import would \
-                     store the records twice; delete the rows of that import first, or import into a \
-                     new tenant",
-                    record.file_name,
-                    record.location
-                );
-            }
-        }
-    }
-}
-
-/// Returns the version of each row.
-async fn scan_versions(
-    tenant: &TenantClient,
-    retries: &OverloadRetries,
-) -> Result<HashMap<String, Position>> {
-    let (mut versions, mut cursor) = (HashMap::new(), None);
-    loop {
-        let (limit, select) = (Some(MAX_RESULT_COUNT), Some(Vec::new()));
-        let query = ScanQuery { limit, cursor, select, ..Default::default() };
-        let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
-        let mut response = retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
-        let page = response.results.pop().unwrap_or_default();
-        versions.extend(page.rows.into_iter().flatten().map(|row| (row.id, row.version)));
-        cursor = page.next_cursor;
-        if cursor.is_none() {
-            return Ok(versions);
-        }
-    }
-}
-
-/// Makes `batch` overwrite the rows that an earlier release has imported from its records.
-pub(crate) async fn reuse_legacy_ids(
-    tenant: &TenantClient,
-    retries: &OverloadRetries,
-    batch: &mut Batch,
-) -> Result<()> {
-    let records = batch.legacy_ids.chunk_by(|left, right| left.0 == right.0);
-    let mut ranked_ids = Vec::from_iter(records.flat_map(|ids| ids.iter().rev().enumerate()));
-    // Ids of one rank tend to be all stored or all missing, which `probe_versions` relies on.
-    ranked_ids.sort_by_key(|(rank, _)| *rank);
-    let ids = Vec::from_iter(ranked_ids.into_iter().map(|(_, (_, id))| id.clone()));
-    let versions = read_versions(tenant, retries, &ids, None).await.context(LEGACY_LOOKUP_ERROR)?;
-    batch.apply_legacy_ids(|id| versions.contains_key(id));
-    Ok(())
-}
+use crate::{batch::Batch, overload::OverloadRetries, source::MAX_CHUNK_RECORD_COUNT};
 
 /// What has become of a committed record.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,10 +31,9 @@ pub(crate) enum RecordChange {
 pub(crate) async fn find_row_changes(
     tenant: &TenantClient,
     retries: &OverloadRetries,
-    batch: &mut Batch,
+    batch: &Batch,
     position: Position,
 ) -> Result<(Vec<(u64, Option<RecordChange>)>, Vec<UpsertEdge>)> {
-    reuse_legacy_ids(tenant, retries, batch).await?;
     let (mut ids, mut key_hashes, mut edges) = (Vec::new(), Vec::new(), Vec::new());
     for (operation, key_hash) in batch.decode_operations()?.into_iter().zip(&batch.key_hashes) {
         match operation {

@@ -62,9 +62,6 @@ pub(crate) enum ColumnType {
     /// The text of a declared vector, which is decoded as in any other format.
     #[value(hide = true)]
     Vector,
-    /// `python` as releases up to format 3 parsed it, which only legacy ids use.
-    #[value(skip)]
-    LegacyPython,
 }
 
 impl fmt::Display for ColumnType {
@@ -74,10 +71,6 @@ impl fmt::Display for ColumnType {
 }
 
 impl ColumnType {
-    pub(super) fn to_legacy_type(self) -> Self {
-        if self == Self::Python { Self::LegacyPython } else { self }
-    }
-
     /// Parses a cell of the column `name`. Returns `None` for a missing value.
     pub(super) fn parse_cell(self, name: &str, text: &str) -> Result<Option<Value>> {
         match self {
@@ -121,8 +114,7 @@ impl ColumnType {
             Self::DateDmy => parse_date_time(text, ["%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y"]),
             Self::DateMdy => parse_date_time(text, ["%m/%d/%Y", "%m-%d-%Y"]),
             Self::Json => lantern_api::parse_json(text.as_bytes()).ok(),
-            Self::Python => parse_python_literal(text, false),
-            Self::LegacyPython => parse_python_literal(text, true),
+            Self::Python => parse_python_literal(text),
             Self::NumberArray => parse_sql_array(text, |element, is_quoted| {
                 if !is_quoted && element.eq_ignore_ascii_case("nan") {
                     return Some(Value::Null);

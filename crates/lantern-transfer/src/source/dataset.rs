@@ -10,12 +10,8 @@ use lantern_api::{Fields, Schema, check_format_version};
 use serde_json::Value;
 
 use super::{
-    Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Record,
-    csv::CsvTable,
-    generated_ids::IdGenerator,
-    inference::TableInference,
-    jsonl, parquet,
-    retyped_ids::{RecordIds, list_retyped_readings},
+    Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Record, csv::CsvTable,
+    generated_ids::IdGenerator, inference::TableInference, jsonl, parquet,
 };
 use crate::{
     ImportArguments,
@@ -35,8 +31,6 @@ pub(crate) struct Dataset {
     tables: Vec<Option<CsvTable>>,
     /// The types of the CSV columns and of the partition keys.
     column_types: ColumnTypes,
-    /// With `--generate-ids`, the types that releases up to format 3 chose.
-    legacy_types: ColumnTypes,
 }
 
 /// Returns the schema in `file`, if `lantern export` wrote it.
@@ -69,6 +63,23 @@ fn check_key_columns<'a>(
     Ok(())
 }
 
+/// Fails if the header of a file may be a record, and no other file shows that it is not.
+fn check_headers(files: &[Arc<InputFile>], tables: &[Option<CsvTable>]) -> Result<()> {
+    let certain_tables = tables.iter().flatten().filter(|table| table.has_certain_header);
+    let headers = BTreeSet::from_iter(certain_tables.map(|table| &table.column_names));
+    for (file, table) in files.iter().zip(tables) {
+        if let Some(table) = table.as_ref().filter(|table| !headers.contains(&table.column_names)) {
+            bail!(
+                "{}: line {1} is either the header or a record; pass --header-line {1} if it has the \
+                 column names, or else add a header, as PostgreSQL's COPY does with the option HEADER",
+                file.name,
+                table.get_header_line()
+            );
+        }
+    }
+    Ok(())
+}
+
 impl Dataset {
     /// Infers the column types, which takes a pass over each CSV file.
     pub(crate) fn scan_files(
@@ -77,18 +88,14 @@ impl Dataset {
         schema: Schema,
     ) -> Result<Self> {
         let mut inference = TableInference::new(&schema, &arguments.column_type);
-        let mut legacy_inference =
-            TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
         for file in &files {
             let mut parquet_names = BTreeSet::new();
             let table = match file.format {
-                Format::Jsonl => {
-                    jsonl::check_leading_keys(file, &schema, &arguments).map(|()| None)
-                }
-                Format::Csv => {
-                    CsvTable::scan_file(file, &arguments, &mut inference, &mut legacy_inference)
-                }
+                Format::Jsonl => jsonl::check_single_object(file, &schema, &arguments)
+                    .and_then(|()| jsonl::check_leading_keys(file, &schema, &arguments))
+                    .map(|()| None),
+                Format::Csv => CsvTable::scan_file(file, &arguments, &mut inference),
                 Format::Parquet => parquet::check_columns(file, &arguments).map(|names| {
                     parquet_names = names;
                     None
@@ -106,9 +113,9 @@ impl Dataset {
                     && read_export_schema(file)?.is_none();
                 let key_names = is_id.then_some(key.as_str());
                 inference.observe_partition(key, value, key_names.as_slice(), &file.name);
-                legacy_inference.observe_partition(key, value, &[], &file.name);
             }
         }
+        check_headers(&files, &tables)?;
         let column_types = inference.resolve_types()?;
         column_names.extend(column_types.keys().cloned());
         if let Some((name, _)) =
@@ -126,9 +133,7 @@ impl Dataset {
             eprintln!("columns: {}", descriptions.join(", "));
         }
         let id_generator = IdGenerator::default();
-        let legacy_types = legacy_inference.resolve_id_types().into_iter().collect();
-        let mut dataset =
-            Self { arguments, schema, files, id_generator, tables, column_types, legacy_types };
+        let mut dataset = Self { arguments, schema, files, id_generator, tables, column_types };
         if dataset.arguments.generate_ids {
             dataset.id_generator = dataset.create_id_generator()?;
         }
@@ -162,61 +167,6 @@ impl Dataset {
             })?;
         }
         Ok(generator)
-    }
-
-    /// Passes to `sink` the ids of each CSV record that may have been imported under other types.
-    pub(crate) fn generate_retyped_ids(
-        &self,
-        mut sink: impl FnMut(RecordIds) -> Result<()>,
-    ) -> Result<()> {
-        for (file, table) in self.files.iter().zip(&self.tables) {
-            // `read_chunks` reports an invalid partition or record.
-            let (Some(table), Ok(partitions)) = (table, self.parse_partitions(file)) else {
-                continue;
-            };
-            let visit_record = |chunk, cells: Vec<(&str, &str)>| {
-                self.generate_record_ids(
-                    file,
-                    add_fields(chunk, partitions.clone(), &self.arguments),
-                    &cells,
-                )
-                .map_or(Ok(()), &mut sink)
-            };
-            let has_unsettled_partition =
-                partitions.iter().any(|field| field.id_value != field.legacy_value);
-            table.visit_unsettled_records(
-                file,
-                &self.column_types,
-                &self.legacy_types,
-                has_unsettled_partition,
-                visit_record,
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Returns `None` unless the only record of `chunk` is valid and needs a generated id.
-    fn generate_record_ids(
-        &self,
-        file: &InputFile,
-        chunk: Chunk,
-        unsettled_cells: &[(&str, &str)],
-    ) -> Option<RecordIds> {
-        let partitions = file.partitions.iter().map(|(name, text)| (name.as_str(), text.as_str()));
-        let cells = Vec::from_iter(unsettled_cells.iter().copied().chain(partitions));
-        let (location, record) = (chunk.parse_records)().pop()?;
-        let Ok(Record::Converted { fields, legacy_readings, .. }) = record else { return None };
-        let generate_id = |fields: &Fields| self.id_generator.generate_id(file, location, fields);
-        let legacy_fields = legacy_readings.fields.as_ref().unwrap_or(&fields);
-        (!fields.contains_key(self.arguments.get_id_key())).then(|| RecordIds {
-            file_name: file.name.clone(),
-            location,
-            legacy_ids: legacy_readings.generate_ids(&fields, generate_id),
-            retyped_ids: list_retyped_readings(legacy_fields, &cells)
-                .iter()
-                .map(generate_id)
-                .collect(),
-        })
     }
 
     /// Passes each chunk and its file to `sink`, in order; an error stops the reader.
@@ -258,9 +208,7 @@ impl Dataset {
                     .filter_map(|field| Some((field.name.clone(), field.value.clone()?)));
                 parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
             }
-            (Format::Csv, Some(table)) => {
-                table.read_chunks(file, &self.column_types, &self.legacy_types, sink)
-            }
+            (Format::Csv, Some(table)) => table.read_chunks(file, &self.column_types, sink),
             (Format::Csv, None) => Ok(()),
         }
     }
@@ -268,13 +216,8 @@ impl Dataset {
     fn parse_partitions(&self, file: &InputFile) -> Result<Vec<PartitionField>> {
         let parse_partition = |(name, text): &(String, String)| {
             let column_type = self.column_types.get(name).unwrap_or(&ColumnType::String);
-            let legacy_type = self.legacy_types.get(name).unwrap_or(&ColumnType::String);
-            let id_value = self.arguments.generate_ids.then(|| {
-                let mut inference = TableInference::new(&Schema::default(), &[]);
-                inference.observe_partition(name, text, &[], &file.name);
-                let value = inference.resolve_id_types()[0].1.parse_cell(name, text);
-                value.ok().flatten().unwrap_or_else(|| text.as_str().into())
-            });
+            let id_value = (self.arguments.generate_ids)
+                .then(|| TableInference::parse_id_partition(name, text));
             // Beside Parquet, a null has a partition of its own, so an empty name is the empty string.
             let is_string = file.format == Format::Parquet && *column_type == ColumnType::String;
             Ok(PartitionField {
@@ -289,7 +232,6 @@ impl Dataset {
                         .any(|(other, _)| other.eq_ignore_ascii_case(name)))
                 .then(|| text.clone())
                 .filter(|text| !text.is_empty()),
-                legacy_value: legacy_type.parse_cell(name, text).unwrap_or_default(),
             })
         };
         file.partitions.iter().map(parse_partition).collect()
@@ -302,8 +244,6 @@ struct PartitionField {
     value: Option<Value>,
     /// With `--generate-ids`, the value that this partition alone gives.
     id_value: Option<Value>,
-    /// The value that releases up to format 3 gave it.
-    legacy_value: Option<Value>,
     /// The value for an edge, if this is its source, label or target and has no `--column-type`.
     edge_key_text: Option<String>,
 }
@@ -316,24 +256,12 @@ impl PartitionField {
             }
         };
         if let (Record::Flat(fields), Some(_)) = (&mut *record, &self.id_value) {
-            *record = Record::Converted {
-                id_fields: fields.clone(),
-                fields: std::mem::take(fields),
-                legacy_readings: Default::default(),
-            };
+            *record =
+                Record::Converted { id_fields: fields.clone(), fields: std::mem::take(fields) };
         }
         match record {
             Record::Flat(fields) => add_default(fields, &self.value),
-            Record::Converted { fields, id_fields, legacy_readings } => {
-                if self.legacy_value != self.value {
-                    legacy_readings.fields.get_or_insert_with(|| fields.clone());
-                }
-                if let Some(default_fields) = &mut legacy_readings.default_fields {
-                    add_default(default_fields, &self.id_value);
-                }
-                if let Some(legacy_fields) = &mut legacy_readings.fields {
-                    add_default(legacy_fields, &self.legacy_value);
-                }
+            Record::Converted { fields, id_fields } => {
                 add_default(fields, &self.value);
                 add_default(id_fields, &self.id_value);
             }

@@ -26,8 +26,8 @@ pub(super) struct Dialect {
     pub(super) delimiter: u8,
     pub(super) quoting: Quoting,
     has_header_flag: bool,
-    /// The line of the last row, if that holds the sums of the others.
-    pub(super) total_line: Option<u64>,
+    /// The line of the last row, if that holds the sums or the count of the others.
+    pub(super) summary_line: Option<u64>,
 }
 
 impl Dialect {
@@ -50,10 +50,10 @@ impl Dialect {
             header.append_empty_cell();
         }
         let has_header_flag = arguments.header_line.is_some();
-        let mut dialect = Self { header, delimiter, quoting, has_header_flag, total_line: None };
+        let mut dialect = Self { header, delimiter, quoting, has_header_flag, summary_line: None };
         let has_quoted_header = dialect.header.iterate_cells().any(|cell| cell.is_quoted);
         if arguments.quoting.is_none() && matches!(delimiter, b'\t' | b'|') && !has_quoted_header {
-            dialect.quoting = detect_quoting(file, &dialect, arguments.generate_ids)?;
+            dialect.quoting = detect_quoting(file, &dialect)?;
         }
         if dialect.header.line > 1 {
             eprintln!("{}: the header is on line {}", file.name, dialect.header.line);
@@ -72,32 +72,20 @@ impl Dialect {
     }
 
     /// Calls `visit_row` with each row below the header, except empty ones, repeated headers and
-    /// the total.
+    /// the summary.
     pub(super) fn visit_rows(
         &self,
         input: impl std::io::BufRead,
-        visit_row: impl FnMut(&Row) -> Result<()>,
-    ) -> Result<()> {
-        self.visit_rows_and_headers(input, visit_row, |_| ())
-    }
-
-    /// Also calls `visit_header` with each repeated header.
-    pub(super) fn visit_rows_and_headers(
-        &self,
-        input: impl std::io::BufRead,
         mut visit_row: impl FnMut(&Row) -> Result<()>,
-        mut visit_header: impl FnMut(&Row),
     ) -> Result<()> {
         let mut reader = RowReader::new(input, self.delimiter, self.quoting);
         let mut row = Row::default();
         while reader.read_row(&mut row)? {
-            if row.line <= self.header.line || Some(row.line) == self.total_line {
+            if row.line <= self.header.line || Some(row.line) == self.summary_line {
                 continue;
             }
             match (row.repeats_header(&self.header), self.header.count_used_cells()) {
-                (true, 2..) if row.list_column_names() == self.header.list_column_names() => {
-                    visit_header(&row)
-                }
+                (true, 2..) if row.list_column_names() == self.header.list_column_names() => {}
                 (true, _) if !self.has_header_flag => bail!(
                     "line {} is either a record or a repeated header; pass --header-line {} if it \
                      is a record, or else split the file there",

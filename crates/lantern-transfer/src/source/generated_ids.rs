@@ -3,9 +3,6 @@
 //! An id is a hash of the shard name, the line or row, and the record's id fields. Those depend on no
 //! other record, schema or `--column-type`: they are the text of CSV cells, and a list of floats in
 //! Parquet has the form of a declared vector. Stored rows have these ids, so that must not change.
-//!
-//! Releases up to format 3 hashed the fields as they converted them. Where that *legacy id*
-//! differs, a record keeps it if the tenant has such a row.
 
 use std::{collections::HashMap, path::PathBuf};
 

@@ -1,13 +1,18 @@
 //! The search for the header row of delimited text, under each delimiter.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, Result, bail};
 
-use super::tokenizer::{Quoting, Row, RowReader};
+use super::{
+    column_type::is_missing_value,
+    inference::is_plain_text,
+    tokenizer::{Quoting, Row, RowReader},
+};
 use crate::ImportArguments;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const COMPARED_RECORD_COUNT: usize = 100;
 
 /// The leading rows of a file under one delimiter.
 struct Table {
@@ -193,4 +198,43 @@ fn find_earlier_header(
         (is_wide && fits_columns)
             || (has_header_delimiter && (is_unkeyed_header || index + 1 == rows.len()))
     })
+}
+
+/// Tells a header without a key column from the first record of a file without a header.
+#[derive(Default)]
+pub(super) struct HeaderEvidence {
+    record_count: usize,
+    /// The columns in which one of the first records has a value.
+    used_indexes: BTreeSet<usize>,
+    /// Those in which one has plain text.
+    text_indexes: BTreeSet<usize>,
+}
+
+impl HeaderEvidence {
+    pub(super) fn observe_row(&mut self, row: &Row) {
+        self.record_count += 1;
+        if self.record_count <= COMPARED_RECORD_COUNT {
+            for (index, text) in iterate_values(row) {
+                self.used_indexes.insert(index);
+                self.text_indexes.extend(is_plain_text(text).then_some(index));
+            }
+        }
+    }
+
+    /// Returns whether `row` has plain text in each column that is declared or whose records have
+    /// none, and there is such a column.
+    pub(super) fn is_header(&self, row: &Row, is_declared: impl Fn(usize) -> bool) -> bool {
+        let typed_indexes = &self.used_indexes - &self.text_indexes;
+        let mut names = iterate_values(row)
+            .filter(|(index, _)| is_declared(*index) || typed_indexes.contains(index))
+            .peekable();
+        names.peek().is_some() && names.all(|(_, name)| is_plain_text(name))
+    }
+}
+
+/// Returns the index and the text of each cell that is not a missing value.
+fn iterate_values(row: &Row) -> impl Iterator<Item = (usize, &str)> {
+    (row.iterate_cells().map(|cell| str::from_utf8(cell.bytes).unwrap_or_default().trim()))
+        .enumerate()
+        .filter(|(_, text)| !is_missing_value(text))
 }

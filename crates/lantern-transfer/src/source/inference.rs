@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use lantern_api::{Schema, abbreviate_text};
+use serde_json::Value;
 
 use super::{
     ColumnType::{
@@ -21,7 +22,7 @@ use super::{
 };
 
 /// In order of preference.
-pub(super) const INFERRED_TYPES: [ColumnType; 10] = [
+const INFERRED_TYPES: [ColumnType; 10] = [
     Boolean,
     Number,
     DecimalComma,
@@ -39,7 +40,6 @@ pub(super) struct TableInference {
     overrides: Vec<(String, ColumnType)>,
     /// The types that the schema gives.
     known_types: Vec<(String, ColumnType)>,
-    inferred_types: [ColumnType; 10],
     column_indexes: BTreeMap<String, usize>,
     columns: Vec<ColumnInference>,
     /// Unless some cell is unquoted, quotes do not tell strings from numbers.
@@ -54,21 +54,10 @@ impl TableInference {
         Self {
             overrides: overrides.to_vec(),
             known_types,
-            inferred_types: INFERRED_TYPES,
             column_indexes: BTreeMap::new(),
             columns: Vec::new(),
             has_unquoted_cell: false,
         }
-    }
-
-    /// Follows the rules of releases up to format 3, in which the schema preceded `overrides`.
-    pub(super) fn with_legacy_rules(schema: &Schema, overrides: &[(String, ColumnType)]) -> Self {
-        let mut inference = Self::new(schema, &[]);
-        inference.inferred_types = INFERRED_TYPES.map(ColumnType::to_legacy_type);
-        inference.known_types.extend(
-            overrides.iter().map(|(name, known_type)| (name.clone(), known_type.to_legacy_type())),
-        );
-        inference
     }
 
     /// Returns the field name and the index of the column `name`. `key_names` and the columns of
@@ -90,10 +79,8 @@ impl TableInference {
         let (known_name, known_type) = known_column.unzip();
         let name = known_name.unwrap_or(name).to_owned();
         let index = *self.column_indexes.entry(name.clone()).or_insert_with(|| {
-            self.columns.push(ColumnInference {
-                candidates: self.inferred_types.into(),
-                ..Default::default()
-            });
+            self.columns
+                .push(ColumnInference { candidates: INFERRED_TYPES.into(), ..Default::default() });
             self.columns.len() - 1
         });
         let column = &mut self.columns[index];
@@ -110,6 +97,10 @@ impl TableInference {
         }
     }
 
+    pub(super) fn has_known_type(&self, index: usize) -> bool {
+        self.columns[index].known_type.is_some()
+    }
+
     /// A value with a dot counts as quoted, so that `version=1.10` does not become 1.1.
     pub(super) fn observe_partition(
         &mut self,
@@ -123,23 +114,14 @@ impl TableInference {
         self.columns[index].observe_cell(cell, file_name, 1);
     }
 
-    /// Returns the first type that fits the cells of column `index` so far.
-    pub(super) fn get_id_type(&self, index: usize) -> ColumnType {
-        self.columns[index].resolve_id_type(self.has_unquoted_cell)
-    }
-
-    /// Returns whether the cells of column `index` decide its type.
-    pub(super) fn is_inferred(&self, index: usize) -> bool {
-        self.columns[index].known_type.is_none()
-    }
-
-    /// Returns the name of each column, and the first type that fits it, even if that is ambiguous.
-    pub(super) fn resolve_id_types(self) -> Vec<(String, ColumnType)> {
-        let mut names: Vec<_> = self.column_indexes.into_iter().collect();
-        names.sort_by_key(|(_, index)| *index);
-        let resolve_type =
-            |index: usize| self.columns[index].resolve_id_type(self.has_unquoted_cell);
-        names.into_iter().map(|(name, index)| (name, resolve_type(index))).collect()
+    /// Returns the value of a partition in a generated id. No other partition or flag affects it.
+    pub(super) fn parse_id_partition(key: &str, text: &str) -> Value {
+        let mut inference = Self::new(&Schema::default(), &[]);
+        inference.observe_partition(key, text, &[], "");
+        let column = &inference.columns[0];
+        let column_type = column.candidates.first().filter(|_| column.value_count > 0);
+        let value = column_type.and_then(|column_type| column_type.parse_cell(key, text).ok()?);
+        value.unwrap_or_else(|| text.into())
     }
 
     pub(super) fn resolve_types(self) -> Result<ColumnTypes> {
@@ -174,7 +156,7 @@ struct ColumnInference {
     value_count: u64,
     /// The cells with digits and no letters.
     numeric_count: u64,
-    /// The cells in square brackets or braces.
+    /// The cells that one pair of square brackets or braces encloses.
     bracketed_count: u64,
     /// A cell on which two candidates disagree.
     ambiguous_cell: Option<String>,
@@ -184,17 +166,6 @@ struct ColumnInference {
 }
 
 impl ColumnInference {
-    fn resolve_id_type(&self, quotes_mark_strings: bool) -> ColumnType {
-        if let Some(known_type) = self.known_type {
-            return known_type;
-        }
-        let has_quoted_string = quotes_mark_strings && self.has_optional_quotes;
-        match self.candidates.first().filter(|_| self.value_count > 0) {
-            Some(Boolean | Number | DecimalComma) if has_quoted_string => ColumnType::String,
-            candidate => candidate.copied().unwrap_or(ColumnType::String),
-        }
-    }
-
     fn observe_cell(&mut self, cell: Cell, file_name: &str, line: u64) {
         // The second pass reports a cell that is not UTF-8.
         let text = str::from_utf8(cell.bytes).unwrap_or_default().trim();
@@ -206,8 +177,7 @@ impl ColumnInference {
         self.value_count += 1;
         self.numeric_count +=
             u64::from(!text.contains(char::is_alphabetic) && text.contains(char::is_numeric));
-        self.bracketed_count +=
-            u64::from(matches!(text.as_bytes(), [b'[', .., b']'] | [b'{', .., b'}']));
+        self.bracketed_count += u64::from(is_enclosed(text));
         let describe_cell = || format!("{file_name}: line {line}: {:?}", abbreviate_text(text));
         if !self.candidates.is_empty() {
             self.number_spellings.observe_cell(text, describe_cell);
@@ -316,9 +286,28 @@ impl ColumnInference {
     }
 }
 
+/// Returns whether the bracket at the start of `text` closes at its end, unlike in `[a] b [c]`.
+fn is_enclosed(text: &str) -> bool {
+    let mut depth = 0;
+    let ([b'[', content @ .., b']'] | [b'{', content @ .., b'}']) = text.as_bytes() else {
+        return false;
+    };
+    // A bracket after a quote may be inside a string.
+    content.iter().take_while(|byte| **byte != b'"').all(|byte| {
+        depth += i64::from(b"[{".contains(byte)) - i64::from(b"]}".contains(byte));
+        depth >= 0
+    })
+}
+
+/// Returns whether `text` can only be a string, in whichever column it stands.
+pub(super) fn is_plain_text(text: &str) -> bool {
+    text.contains(char::is_alphabetic)
+        && INFERRED_TYPES.iter().all(|column_type| column_type.infer_value(text).is_none())
+}
+
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
+    use serde_json::json;
 
     use super::*;
 

@@ -35,6 +35,38 @@ pub(super) fn is_array(file: &InputFile) -> Result<bool> {
     Ok(first_byte.transpose()? == Some(b'['))
 }
 
+/// Fails if `file` is one object that may hold all records, as in the default output of pandas or the
+/// reply of an API: none of its values is a scalar, or one is a list of lists or objects.
+pub(super) fn check_single_object(
+    file: &InputFile,
+    schema: &Schema,
+    arguments: &ImportArguments,
+) -> Result<()> {
+    let (mut reader, mut line) = (file.open_text()?.0, Vec::new());
+    // The import itself reports an error of the reader or of a record.
+    while read_line(&mut reader, &mut line).is_ok_and(|length| length > 0)
+        && line.trim_ascii().is_empty()
+    {}
+    let is_only_line = reader.bytes().all(|byte| byte.is_ok_and(|byte| byte.is_ascii_whitespace()));
+    if arguments.format.is_some() || !is_only_line {
+        return Ok(());
+    }
+    let Ok(fields) = parse_fields(&line, schema) else { return Ok(()) };
+    let is_nested = |value: &Value| value.is_array() || value.is_object();
+    let has_key = |key: &str| {
+        fields.iter().any(|(name, value)| name.eq_ignore_ascii_case(key) && !is_nested(value))
+    };
+    let has_table = (!fields.is_empty() && fields.values().all(is_nested))
+        || fields.values().filter_map(Value::as_array).flatten().any(is_nested);
+    ensure!(
+        !has_table || has_key(arguments.get_id_key()) || (has_key("source") && has_key("target")),
+        "the file is one JSON object, which is either a record or holds all records; write one \
+         object for each record, as pandas does with orient=\"records\", or pass --format jsonl if it \
+         is one record"
+    );
+    Ok(())
+}
+
 /// Applies [`check_row_keys`] to the first records of `file`, before any of them is stored as a row. It
 /// stops at a record without a source or a target, since the file is then no edge list.
 pub(super) fn check_leading_keys(

@@ -3,12 +3,14 @@
 use lantern_api::{Fields, limits::MAX_JSON_DEPTH};
 use serde_json::{Number, Value};
 
+use super::column_type::is_missing_value;
+
 /// Parses a list, tuple, set or dict of Python, or an array of NumPy, which has no commas.
-pub(super) fn parse_python_literal(text: &str, is_legacy: bool) -> Option<Value> {
+pub(super) fn parse_python_literal(text: &str) -> Option<Value> {
     if !(is_tuple(text) || text.starts_with(['[', '{']) || matches!(text, "()" | "set()")) {
         return None;
     }
-    let mut parser = Parser { remainder: text, is_legacy };
+    let mut parser = Parser::new(text);
     parser.parse_python_value(0).filter(|_| parser.remainder.is_empty())
 }
 
@@ -30,7 +32,7 @@ pub(crate) fn parse_vector(text: &str) -> Option<Value> {
         .filter(|element| !element.is_empty())
         .map(|element| element.parse().ok().and_then(Number::from_f64))
         .collect::<Option<Value>>()
-        .or_else(|| parse_python_literal(text, false))
+        .or_else(|| parse_python_literal(text))
 }
 
 /// Returns the parts of a Python literal that are outside its strings.
@@ -49,13 +51,11 @@ type ElementParser = fn(&str, bool) -> Option<Value>;
 
 struct Parser<'a> {
     remainder: &'a str,
-    /// Whether to parse as releases up to format 3 did, for which `[1 2, 3]` had three elements.
-    is_legacy: bool,
 }
 
 impl<'a> Parser<'a> {
     fn new(text: &'a str) -> Self {
-        Self { remainder: text, is_legacy: false }
+        Self { remainder: text }
     }
 
     /// Consumes whitespace, and then `token` if it is next.
@@ -129,7 +129,7 @@ impl<'a> Parser<'a> {
         let (mut uses_commas, mut follows_comma) = (None, None);
         while !self.consume_token(closing_bracket) {
             uses_commas = uses_commas.or(follows_comma);
-            if uses_commas != follows_comma && !self.is_legacy {
+            if uses_commas != follows_comma {
                 return None;
             }
             elements.push(self.parse_python_value(depth + 1)?);
@@ -144,7 +144,7 @@ impl<'a> Parser<'a> {
         let mut fields = Fields::new();
         while !self.consume_token("}") {
             // DuckDB encloses each key in single quotes. In `{"a": Infinity}`, the word is no string.
-            let may_be_struct = self.remainder.starts_with('\'') || self.is_legacy;
+            let may_be_struct = self.remainder.starts_with('\'');
             let key = self.parse_python_value(depth + 1)?;
             // `{12:30:00}` is an array of times.
             if !self.consume_token(if key.is_string() { ":" } else { ": " }) {
@@ -164,13 +164,23 @@ impl<'a> Parser<'a> {
 
     /// DuckDB prints a struct like a dict, but quotes a string only where it must.
     fn parse_member_value(&mut self, depth: usize) -> Option<Value> {
-        let mut lookahead = Parser { ..*self };
+        let mut lookahead = Parser::new(self.remainder);
         let text = lookahead.consume_until(|character| ",[]{}()\"'".contains(character)).trim();
         if text.is_empty() || !lookahead.remainder.starts_with([',', '}']) {
-            return self.parse_python_value(depth);
+            let start = self.remainder.trim_ascii_start();
+            return self.parse_python_value(depth).or_else(|| {
+                self.remainder = start;
+                let list = self.parse_sql_array(|element, _| Some(element.into()), depth)?;
+                // `[inf, 0.5]` has numbers that cannot be stored, and no strings.
+                let mut words =
+                    start[..start.len() - self.remainder.len()].split(['[', ']', ',', ' ']);
+                let has_text =
+                    words.any(|word| word.parse::<f64>().is_err() && !is_missing_value(word));
+                (start.starts_with('[') && has_text).then_some(list)
+            });
         }
         *self = lookahead;
-        let mut parser = Parser { remainder: text, ..*self };
+        let mut parser = Parser::new(text);
         let value = parser.parse_python_word(depth).filter(|_| parser.remainder.is_empty());
         Some(value.unwrap_or_else(|| text.into()))
     }
@@ -187,8 +197,7 @@ impl<'a> Parser<'a> {
         match word {
             "True" | "true" => Some(true.into()),
             "False" | "false" => Some(false.into()),
-            "None" | "null" | "NULL" | "nan" | "NaN" => Some(Value::Null),
-            "<NA>" | "NaT" if !self.is_legacy => Some(Value::Null),
+            "None" | "null" | "NULL" | "nan" | "NaN" | "<NA>" | "NaT" => Some(Value::Null),
             _ => {
                 // NumPy prints 1.0 as "1." and 1e-9 as "1.e-09".
                 let padding = if word.ends_with('.') { "0" } else { "" };

@@ -24,7 +24,6 @@ mod numeric_codes;
 mod parquet;
 mod quoting;
 mod range_index;
-mod retyped_ids;
 mod tokenizer;
 
 use std::{fmt, fs::File, io::Seek};
@@ -68,32 +67,9 @@ pub(crate) enum Record {
     /// A row or an edge, told apart by its keys.
     Flat(Fields),
     /// The same, if `fields` depend on the schema, the flags or other files, and it may need an id.
-    Converted { fields: Fields, id_fields: Fields, legacy_readings: LegacyReadings },
+    Converted { fields: Fields, id_fields: Fields },
     /// A line of an export.
     Operation(Operation),
-}
-
-/// The fields that releases up to format 3 hashed for the id of a record.
-#[derive(Default)]
-pub(crate) struct LegacyReadings {
-    /// With this import's flags and schema, if that may differ from the converted fields.
-    pub(crate) fields: Option<Fields>,
-    /// Without `--column-type` and other files, if that may differ from the id fields.
-    pub(crate) default_fields: Option<Fields>,
-}
-
-impl LegacyReadings {
-    /// Returns the id of each reading, in ascending order of preference.
-    pub(crate) fn generate_ids(
-        &self,
-        converted_fields: &Fields,
-        generate_id: impl Fn(&Fields) -> String,
-    ) -> Vec<String> {
-        let fields = self.fields.as_ref().unwrap_or(converted_fields);
-        let mut ids = Vec::from_iter(self.default_fields.iter().chain([fields]).map(generate_id));
-        ids.dedup();
-        ids
-    }
 }
 
 pub(crate) type ParsedRecords = Vec<(Location, Result<Record>)>;

@@ -1,6 +1,8 @@
 //! Codes that are spelled like numbers or dates, such as the arXiv id 2301.10000, the versions 1.10
 //! and 2024.1.5, and the address 10.100.200.101. A conversion would lose their text.
 
+use std::collections::BTreeSet;
+
 use super::{
     ColumnType,
     column_type::is_missing_value,
@@ -18,6 +20,11 @@ pub(super) struct NumberSpellings {
     lossy_struct_cell: Option<String>,
     /// `[555 1234]`: two integers of NumPy, or one string of DuckDB.
     spaced_list_cell: Option<String>,
+    /// Whether a list pads its elements to one width, as only NumPy does.
+    has_padded_list: bool,
+    /// The distinct lengths of the numbers before and after their point.
+    integer_lengths: BTreeSet<usize>,
+    fraction_lengths: BTreeSet<usize>,
     /// A cell with a decimal or a group separator.
     separated_cell: Option<String>,
     /// Three numbers with points, other than in `31.12.2026`.
@@ -68,6 +75,7 @@ impl NumberSpellings {
                 }
             }
             let elements = text.trim_matches(['[', ']']);
+            self.has_padded_list |= elements.starts_with(' ') || elements.contains("  ");
             record_cell(
                 &mut self.spaced_list_cell,
                 has_only_digits(elements, b' ') && elements.trim().contains(' '),
@@ -102,9 +110,17 @@ impl NumberSpellings {
             });
             record_cell(&mut self.time_range_cell, is_time_range);
         }
-        let mut numbers = text.split(separators).filter(|number| !matches!(*number, "" | "NULL"));
+        let numbers = text.split(separators).filter(|number| !matches!(*number, "" | "NULL"));
         self.has_quantity = self.has_quantity || !numbers.clone().all(is_unsigned_number);
-        record_cell(&mut self.lossy_cell, !self.has_quantity && numbers.any(is_numeric_code));
+        if self.has_quantity {
+            return;
+        }
+        for number in numbers {
+            record_cell(&mut self.lossy_cell, is_numeric_code(number));
+            let (integer, fraction) = number.split_once('.').unwrap_or((number, ""));
+            self.integer_lengths.insert(integer.len());
+            self.fraction_lengths.insert(fraction.len());
+        }
     }
 
     /// Returns a cell with NaN or an infinity, if all elements of the column's arrays are numbers.
@@ -122,11 +138,16 @@ impl NumberSpellings {
         use ColumnType::{
             DateDmy, DateMdy, DecimalComma, Json, Number, NumberArray, Python, StringArray,
         };
+        // A DECIMAL column has one scale. An arXiv id has one width, and a version has no fixed scale.
+        let is_decimal = self.integer_lengths.len() > 1
+            && self.fraction_lengths.len() == 1
+            && !self.fraction_lengths.contains(&0);
+        let lossy_cell = if is_decimal { &None } else { &self.lossy_cell };
         let (cell, text_type) = match column_type {
             Number if !self.has_point && self.separated_cell.is_some() => {
                 (&self.separated_cell, ColumnType::String)
             }
-            Number => (&self.lossy_cell, ColumnType::String),
+            Number => (lossy_cell, ColumnType::String),
             DecimalComma if !(self.has_comma && is_semicolon_separated) => {
                 (&self.separated_cell, ColumnType::String)
             }
@@ -138,9 +159,11 @@ impl NumberSpellings {
             Python if self.lossy_struct_cell.is_some() => {
                 (&self.lossy_struct_cell, ColumnType::String)
             }
-            Python if self.spaced_list_cell.is_some() => (&self.spaced_list_cell, StringArray),
-            Python if self.has_tuple => (&self.lossy_cell, ColumnType::String),
-            Json | Python | NumberArray => (&self.lossy_cell, StringArray),
+            Python if self.spaced_list_cell.is_some() && !self.has_padded_list => {
+                (&self.spaced_list_cell, StringArray)
+            }
+            Python if self.has_tuple => (lossy_cell, ColumnType::String),
+            Json | Python | NumberArray => (lossy_cell, StringArray),
             _ => return None,
         };
         Some((cell.as_deref()?, text_type))

@@ -344,11 +344,7 @@ impl RowConverter {
                         (field.name().clone(), convert_id_cell(field, column, index))
                     })
                     .filter(|(_, value)| !value.is_null());
-                Ok(Record::Converted {
-                    fields,
-                    id_fields: id_fields.collect(),
-                    legacy_readings: Default::default(),
-                })
+                Ok(Record::Converted { fields, id_fields: id_fields.collect() })
             }
             None => Ok(Record::Flat(fields)),
         }

@@ -56,7 +56,7 @@ fn describe_ambiguous_backslash(line: u64, literal_quoting: &str) -> String {
 /// What the rows of a file show if they are read with [`Quoting::None`].
 #[derive(Default)]
 struct PlainTextEvidence {
-    has_invalid_row: bool,
+    invalid_row_count: u64,
     /// The first line with a cell that starts with a quote.
     first_quote_line: Option<u64>,
     /// Whether the only quotes of a cell are its first and its last character.
@@ -67,7 +67,7 @@ struct PlainTextEvidence {
 
 impl PlainTextEvidence {
     fn observe_row(&mut self, row: &Row, dialect: &Dialect) {
-        self.has_invalid_row |= !dialect.is_valid_row(row);
+        self.invalid_row_count += u64::from(!dialect.is_valid_row(row));
         for text in row.iterate_cells().filter_map(|cell| cell.bytes.strip_prefix(b"\"")) {
             self.first_quote_line.get_or_insert(row.line);
             self.has_enclosed_cell |=
@@ -85,6 +85,11 @@ pub(super) struct DoubleQuoteEvidence {
     /// The first line with a cell that holds both a separator and a line break. That cell may be
     /// several records between two unrelated quotes, so it is no evidence of a quoting writer.
     first_merged_row_line: Option<u64>,
+    /// The lines of the rows with such a cell.
+    merged_line_count: u64,
+    invalid_row_count: u64,
+    /// Whether the quoted cells are not exactly those with a comma, unlike in the text of Excel.
+    has_quotes_independent_of_commas: bool,
     /// Whether another cell of a valid row needs its quotes.
     has_required_quotes: bool,
     /// Whether a quoted cell is not `""`, by which DuckDB tells an empty string from null.
@@ -93,8 +98,11 @@ pub(super) struct DoubleQuoteEvidence {
 
 impl DoubleQuoteEvidence {
     pub(super) fn observe_row(&mut self, row: &Row, dialect: &Dialect) {
+        let mut has_merged_cell = false;
         for cell in row.iterate_cells() {
             self.has_quoted_text |= cell.is_quoted && !cell.bytes.is_empty();
+            self.has_quotes_independent_of_commas = self.has_quotes_independent_of_commas
+                || cell.is_quoted != memchr(b',', cell.bytes).is_some();
             let has_quote = memchr(b'"', cell.bytes).is_some();
             if !cell.is_quoted && has_quote {
                 self.first_misplaced_quote_line.get_or_insert(row.line);
@@ -102,12 +110,17 @@ impl DoubleQuoteEvidence {
                 let has_separator = memchr(dialect.delimiter, cell.bytes).is_some();
                 let has_line_break = memchr2(b'\n', b'\r', cell.bytes).is_some();
                 if has_separator && has_line_break {
-                    self.first_merged_row_line.get_or_insert(row.line);
+                    has_merged_cell = true;
                 } else {
                     self.has_required_quotes |= has_quote || has_separator || has_line_break;
                 }
             }
         }
+        if has_merged_cell {
+            self.first_merged_row_line.get_or_insert(row.line);
+            self.merged_line_count += row.last_line - row.line + 1;
+        }
+        self.invalid_row_count += u64::from(!dialect.is_valid_row(row));
         if row.has_text_after_quote {
             self.first_misplaced_quote_line.get_or_insert(row.line);
         }
@@ -129,14 +142,7 @@ impl DoubleQuoteEvidence {
 }
 
 /// Returns the quoting of a file whose separator is a tab or a vertical bar.
-///
-/// Generated ids depend on the quoting. With `generates_ids`, it therefore also fails if a prefix of
-/// the file may have been imported with another one.
-pub(super) fn detect_quoting(
-    file: &InputFile,
-    dialect: &Dialect,
-    generates_ids: bool,
-) -> Result<Quoting> {
+pub(super) fn detect_quoting(file: &InputFile, dialect: &Dialect) -> Result<Quoting> {
     let (mut plain, mut escapes) = (PlainTextEvidence::default(), EscapeEvidence::default());
     dialect.with_quoting(Quoting::None).visit_rows(file.open_text()?.0, |row| {
         plain.observe_row(row, dialect);
@@ -157,18 +163,25 @@ pub(super) fn detect_quoting(
             Err(error) if error.is::<std::io::Error>() => return Err(error),
             result => result.is_ok() && quotes.first_misplaced_quote_line.is_none(),
         };
-        let needs_quotes = quotes.has_required_quotes || !quotes.has_quoted_text;
+        // Between two unrelated quotes, most lines would be valid records.
+        let split_line_count = plain.invalid_row_count.saturating_sub(quotes.invalid_row_count);
+        let needs_quotes = quotes.has_required_quotes
+            || !quotes.has_quoted_text
+            || (1..=2 * split_line_count).contains(&quotes.merged_line_count)
+            || (dialect.header.ends_with_crlf
+                && !quotes.has_quotes_independent_of_commas
+                && quotes.merged_line_count == 0);
         // A cell that needs its quotes does not prove that the lines of another are not records.
         let has_second_reading = has_escapes || quotes.first_merged_row_line.is_some();
-        if is_rfc_4180 && needs_quotes && (!has_second_reading || plain.has_invalid_row) {
+        if is_rfc_4180 && needs_quotes && (!has_second_reading || plain.invalid_row_count > 0) {
             return Ok(Quoting::Double);
         }
         let may_enclose_cells = is_rfc_4180
             || quotes.has_required_quotes
             || plain.has_enclosed_cell
-            || plain.has_invalid_row
+            || plain.invalid_row_count > 0
             || plain.has_escaped_quote;
-        if may_enclose_cells || (generates_ids && !has_escapes) {
+        if may_enclose_cells {
             bail!(
                 "line {line}: a quote is ambiguous; pass --quoting double if quotes enclose cells, \
                  as DuckDB and pandas write them, or --quoting {} if they are text",

@@ -42,6 +42,7 @@ pub(super) struct Row {
     pub(super) has_text_after_quote: bool,
     /// Whether a cell was `\N`, which is read as an empty cell.
     pub(super) has_null_marker: bool,
+    pub(super) ends_with_crlf: bool,
 }
 
 impl Row {
@@ -121,6 +122,7 @@ impl<R: BufRead> RowReader<R> {
                 offset = self.read_cell(offset, row)? + 1;
             }
             row.last_line = self.line_number;
+            row.ends_with_crlf = self.line.ends_with(b"\r\n");
         }
         Ok(!row.bytes.is_empty())
     }

@@ -40,7 +40,7 @@ async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
         ("id\ta\n1\t\"F#\"\n2\tGo\n", "--quoting double", json!(["F#", "Go"])),
         ("id\ta\n1\t\"5\"\" disk\"\n2\t\\N\n", "--quoting double", json!(["5\" disk", null])),
         ("id,a\n1,3.10\n2,3.11\n", "--column-type a=string", json!(["3.10", "3.11"])),
-        ("id,a\n1,19.90\n2,5.25\n", "--column-type a=number", json!([19.9, 5.25])),
+        ("id,a\n1,19.90\n2,15.25\n", "--column-type a=number", json!([19.9, 15.25])),
         ("id,a\n1,2025.3.1\n", "--column-type a=string", json!(["2025.3.1"])),
         ("id,a\n1,6.1.7601\n", "--column-type a=string", json!(["6.1.7601"])),
         ("id,a\n1,2025.03.01\n", "--column-type a=date-dmy", json!(["2025-03-01"])),
@@ -184,9 +184,9 @@ async fn a_record_is_never_taken_for_the_header() {
         ("--header-line 3", "Author,Ann\n\nid,a\n1,x\n", json!(["x"])),
         ("", "Author,Ann\n\nid,a,b,c\n1,x,,\n", json!(["x"])),
         ("--generate-ids", "a,b,c\nx,TX,1\nx,NV,\n\nx,ID,3\n", json!(["x", "x", "x"])),
-        ("--generate-ids", "a,b,\nx,ID,\nx,TX,\n", json!(["x", "x"])),
+        ("--generate-ids --text a", "a,b,\nx,ID,\nx,TX,\n", json!(["x", "x"])),
         ("", "id,a\ni,da\nid,a\n", json!(["da"])),
-        ("--generate-ids", "b,a\n\"t\n|id|n|\n\",x\nu,x\nv,x\n", json!(["x", "x", "x"])),
+        ("--generate-ids --text a", "b,a\n\"t\n|id|n|\n\",x\nu,x\nv,x\n", json!(["x", "x", "x"])),
     ] {
         assert_eq!(import_column(&cluster, flags, content).await, Ok(expected), "{content}");
     }

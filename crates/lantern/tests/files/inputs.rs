@@ -65,7 +65,7 @@ async fn generated_ids_keep_equal_records_and_are_the_same_in_every_run() {
         cluster.write_file(name, content);
         assert_error_contains(import_rows(&cluster, name).await, &["--generate-ids"]);
         for _ in 0..2 {
-            let arguments = format!("import --tenant {name} --generate-ids {name}");
+            let arguments = format!("import --tenant {name} --generate-ids --text body {name}");
             cluster.run_lantern(&arguments).await.unwrap();
             let (_, records) = read_tenant(&cluster, name).await;
             let fields: Vec<&Value> = records.iter().map(|record| &record["fields"]).collect();
@@ -104,7 +104,6 @@ fn write_shard(cluster: &TestCluster, path: &str, content: &str) {
 }
 
 /// The ids of the Parquet files are those that the release of format 3 gave with the first flags.
-/// `tests/test_generated_ids.py` has its ids of the delimited files.
 #[tokio::test]
 async fn generated_ids_do_not_depend_on_the_schema_or_the_column_types() {
     let cluster = start_cluster().await;
