@@ -34,6 +34,15 @@ async fn the_quick_start_and_the_token_commands_run() {
 }
 
 #[tokio::test]
+async fn the_readme_finds_the_row_that_it_commits() {
+    let cluster = TestCluster::start().await;
+    let (_, sample) =
+        include_str!("../../../../README.md").split_once("With a local cluster").unwrap();
+    let output = run_shell_blocks(&cluster, sample, 1).await;
+    assert!(output.contains(r#""rows":[{"id":"epochs""#), "{output}");
+}
+
+#[tokio::test]
 async fn metrics_alerts_and_the_runbook_agree() {
     let cluster = TestCluster::start().await;
     cluster.call_route("GET /v1/tenants/secret-name", Value::Null).await;
