@@ -6,6 +6,7 @@ import { CommitBatcher } from "./batches.js";
 import { type ConnectionPool, type Reply, type Request, TimeoutError, TransportError } from "./connections.js";
 import { decodeJson, describeFailedOperation } from "./encoding.js";
 import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
+import { drawOverloadBackoffMs, RetryBudgets } from "./retry-budget.js";
 import { ClockSamples, type TenantSession } from "./sessions.js";
 
 const INITIAL_BACKOFF_MS = 25;
@@ -46,6 +47,8 @@ export interface Call {
 interface AttemptFailure extends ErrorContext {
   details: ErrorDetails;
   retryAfterMs?: number;
+  /** Whether the reply is the owner's. */
+  namesOwner?: boolean;
 }
 
 /** Returns `text` without a trailing slash, or `undefined` if it is not an HTTP base URL. */
@@ -118,6 +121,8 @@ export class Router {
   readonly headers: Record<string, string> = { "content-type": "application/json" };
   readonly clockSamples = new ClockSamples();
   readonly #exclusionEnds = new Map<string, number>();
+  /** Those of the calls that belong to no single tenant. */
+  readonly #retryBudgets = new RetryBudgets();
   readonly #urls: string[];
   readonly #batcher: CommitBatcher;
   #urlIndex: number;
@@ -148,6 +153,9 @@ export class Router {
     const { session, requestId } = call;
     const isRead = call.method === "GET" || call.isQuery;
     let hasUnknownAttempt = call.hasUnknownAttempt ?? false;
+    const retryBudgets = session ? (session.retryBudgets ??= new RetryBudgets()) : this.#retryBudgets;
+    const retryBudget = isRead ? retryBudgets.reads : retryBudgets.writes;
+    let refusalCount = 0;
     let failure: AttemptFailure | undefined;
     let unreachableDeadline = performance.now() + this.getClientTimeoutMs();
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
@@ -165,7 +173,10 @@ export class Router {
       const recordHedge = (): void => void (hasUnknownAttempt ||= !isRead);
       const observers = { recordProbeStatus, recordHedge };
       const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, observers, owner?.databaseId);
-      if ("result" in attempt) return attempt.result as T;
+      if ("result" in attempt) {
+        retryBudget.recordSuccess();
+        return attempt.result as T;
+      }
 
       const durationMs = performance.now() - sendTime;
       attempt.details = call.reviseError?.(attempt.details, durationMs, hasUnknownAttempt) ?? attempt.details;
@@ -178,19 +189,23 @@ export class Router {
       const { details } = failure;
       // A refusal says nothing about an earlier attempt.
       if (hasUnknownAttempt && details.outcome === "refused") details.outcome = "unknown";
-      if (details.retryable) {
+      const isOverloaded = attempt.details.code === "overloaded";
+      // Every URL leads to the owner, so an overload keeps the route unless another node has refused the attempt.
+      if (details.retryable && !(isOverloaded && (attempt.namesOwner || owner))) {
         if (session) session.followedOwner = session.ownerUrl = undefined;
         this.#leaveUrl(url, attempt.details.code !== "transport");
       }
-      const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
-      const retryTime = performance.now() + delayMs;
-      if (attempt.details.code !== "transport" || hasReachedNode || durationMs >= REACHABLE_ATTEMPT_MS) {
-        unreachableDeadline = retryTime + this.getClientTimeoutMs();
-      }
-      if (!details.retryable || wasInterrupted || retryTime >= Math.min(deadline, unreachableDeadline)) {
+      const retryAfterMs = attempt.retryAfterMs ?? 0;
+      let delayMs = retryAfterMs + backoffMs * Math.random();
+      if (isOverloaded) delayMs = Math.max(delayMs, drawOverloadBackoffMs(retryAfterMs, refusalCount++, deadline));
+      const isReachable = attempt.details.code !== "transport" || hasReachedNode || durationMs >= REACHABLE_ATTEMPT_MS;
+      const retryDeadline = isReachable ? deadline : Math.min(deadline, unreachableDeadline);
+      const mayRetry = details.retryable && !wasInterrupted && performance.now() + delayMs < retryDeadline;
+      if (mayRetry) await sleep(delayMs);
+      if (!mayRetry || (isOverloaded && !(await retryBudget.waitForToken(deadline)))) {
         throw new ERROR_CLASSES[details.outcome](details, { ...failure, requestId });
       }
-      await sleep(delayMs);
+      if (isReachable) unreachableDeadline = performance.now() + this.getClientTimeoutMs();
     }
   }
 
@@ -204,6 +219,17 @@ export class Router {
     const getUsableTime = (index: number): number => Math.max(now, this.#exclusionEnds.get(urls[index] as string) ?? 0);
     const indexes = urls.map((_, offset) => (this.#urlIndex + 1 + offset) % urls.length);
     this.#urlIndex = indexes.reduce((best, index) => (getUsableTime(index) < getUsableTime(best) ? index : best));
+  }
+
+  /** Records the owner that `reply` from `url` names. */
+  #recordOwner(session: TenantSession, url: string, reply: Reply): void {
+    session.ownerUrl = reply.headers["lantern-owner"]?.toString();
+    if (!this.followsOwner) return;
+    const ownerUrl = normalizeUrl(session.ownerUrl ?? "");
+    const databaseId = reply.headers["lantern-database"]?.toString();
+    // The token is never sent over a weaker scheme than the configured one.
+    const isUsable = ownerUrl && databaseId && ownerUrl.split(":")[0] === url.split(":")[0];
+    session.followedOwner = isUsable ? { url: ownerUrl, databaseId } : undefined;
   }
 
   async #sendAttempt(
@@ -231,8 +257,11 @@ export class Router {
       }
       if (result.error) {
         result.error.message += describeFailedOperation(result.error.message, body);
-        const retryAfterMs = 1000 * (Number(reply.headers["retry-after"]) || 0);
-        return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs };
+        // The commits of a batch have no header of their own.
+        const retryAfterMs = 1000 * (Number(result.error.retry_after ?? reply.headers["retry-after"]) || 0);
+        const namesOwner = session && Boolean(reply.headers["lantern-owner"]);
+        if (namesOwner && result.error.code === "overloaded") this.#recordOwner(session, url, reply);
+        return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs, namesOwner };
       }
       if (session) session.position = Math.max(session.position, result.position ?? 0);
       // The reply to a search of several tenants has an entry for each owner.
@@ -240,13 +269,7 @@ export class Router {
         const nodeId = this.clockSamples.recordHeader(entry, sendTime);
         if (session) session.ownerId = nodeId;
       }
-      if (session) session.ownerUrl = reply.headers["lantern-owner"]?.toString();
-      if (session && this.followsOwner) {
-        const ownerUrl = normalizeUrl(session.ownerUrl ?? "");
-        // The token is never sent over a weaker scheme than the configured one.
-        const isUsable = ownerUrl && databaseId && ownerUrl.split(":")[0] === url.split(":")[0];
-        session.followedOwner = isUsable ? { url: ownerUrl, databaseId } : undefined;
-      }
+      if (session) this.#recordOwner(session, url, reply);
       return { result };
     } catch (error) {
       if (!(error instanceof TransportError)) throw error;

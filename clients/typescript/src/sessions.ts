@@ -1,5 +1,7 @@
 /** What a client has learned about tenants and about the nodes' clocks. */
 
+import type { RetryBudgets } from "./retry-budget.js";
+
 export const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
 const MAX_PINNED_POSITION_COUNT = 1024;
@@ -26,13 +28,14 @@ export interface FollowedOwner {
 export interface TenantSession {
   position: number;
   followedOwner?: FollowedOwner;
-  /** The `Lantern-Owner` of the last successful reply, unless an attempt has failed since. */
+  /** The `Lantern-Owner` of the last success or `overloaded`, unless an attempt has failed otherwise since. */
   ownerUrl?: string;
   ownerId?: string;
   incarnation?: number;
   /** The last lookup of the vector fields, which holds only for its own incarnation. */
   vectorFields?: TenantGeneration;
   pendingRequests: PendingRequests;
+  retryBudgets?: RetryBudgets;
   /** By request id, the names of the targets of this tenant's copies. */
   copyTargets?: Map<string, string>;
   /** By position, the ids of `pinSnapshot` that have not been unpinned, also expired ones. An empty list stays. */

@@ -9,29 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AbortedError, Client, RefusedError, Transaction, UnknownOutcomeError } from "lantern-client";
 
 import { startCluster, timeoutMs } from "./cluster.js";
-
-const COMMITTED = [200, { position: 5, epoch: 1, replayed: false }];
-const LOOKUP_REPLY = [200, { incarnation: 1 }];
-const DISCONNECT = null;
-
-function createError(status, outcome, retryable = false, details = {}) {
-  return [status, { error: { code: "scripted", message: "", outcome, retryable, ...details } }];
-}
-
-/** Answers each POST with the next element of `replies`, which can be a promise. */
-async function serveReplies(context, replies, ownerUrl = "", databaseId = "first") {
-  const headers = { "lantern-owner": ownerUrl, "lantern-database": databaseId };
-  const [requestBodies, databaseIds] = [[], []];
-  const server = createServer(async (request, response) => {
-    if (request.method === "POST") databaseIds.push(request.headers["lantern-database"]);
-    const reply = request.method === "GET" ? LOOKUP_REPLY : await replies[requestBodies.push(await text(request)) - 1];
-    if (reply) response.writeHead(reply[0], headers).end(JSON.stringify(reply[1]));
-    else request.socket.destroy();
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${server.address().port}`, requestBodies, databaseIds };
-}
+import { COMMITTED, createError, DISCONNECT, LOOKUP_REPLY, serveReplies } from "./scripted-server.js";
 
 for (const [name, replies, expectedClass] of [
   ["two refusals", [createError(503, "refused", true), createError(401, "refused")], UnknownOutcomeError],

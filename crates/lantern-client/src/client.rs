@@ -27,6 +27,7 @@ use crate::{
     connections::{ConnectionPools, MAX_CONCURRENT_REQUEST_COUNT},
     hedging::MAX_HEDGE_COUNT,
     probes::Probes,
+    retry_budget::RetryBudgets,
     session::{ClockSamples, TenantSession},
     tenant::{QUERY_TIMEOUT_MARGIN, encode_query},
 };
@@ -86,6 +87,8 @@ struct ClientState {
     /// For each configured or followed URL that has failed, when it may be chosen again.
     exclusion_ends: Mutex<HashMap<Url, Instant>>,
     clock_samples: Mutex<ClockSamples>,
+    /// Those of the calls that belong to no single tenant.
+    retry_budgets: Mutex<RetryBudgets>,
     sessions: Mutex<HashMap<TenantName, Arc<Mutex<TenantSession>>>>,
 }
 
@@ -132,6 +135,7 @@ impl Client {
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
             exclusion_ends: Mutex::default(),
             clock_samples: Mutex::default(),
+            retry_budgets: Mutex::default(),
             urls,
             options,
             sessions: Mutex::default(),

@@ -27,6 +27,7 @@ mod error;
 mod hedging;
 mod pages;
 mod probes;
+mod retry_budget;
 mod session;
 mod tenant;
 mod transaction;

@@ -6,7 +6,7 @@ use lantern_api::{ClockEcho, ClockSample, Epoch, PinnedSnapshot, Position, Tenan
 use reqwest::Url;
 use tokio::time::Instant;
 
-use crate::Error;
+use crate::{Error, retry_budget::RetryBudgets};
 
 const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
 const MAX_PINNED_POSITION_COUNT: usize = 1024;
@@ -25,13 +25,14 @@ pub(crate) struct FollowedOwner {
 pub(crate) struct TenantSession {
     pub(crate) position: Position,
     pub(crate) followed_owner: Option<FollowedOwner>,
-    /// The `Lantern-Owner` of the last reply, unless an attempt has failed since.
+    /// The `Lantern-Owner` of the last reply, unless an attempt has since failed for another cause than an overload.
     pub(crate) owner_url: Option<String>,
     pub(crate) owner_id: Option<u64>,
     pub(crate) incarnation: Option<Epoch>,
     /// The request ids that are in flight or have an unknown outcome, each with the incarnation
     /// that it was sent to.
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
+    pub(crate) retry_budgets: RetryBudgets,
     /// The targets of this tenant's copies, by request id.
     pub(crate) copy_targets: BTreeMap<String, TenantName>,
     /// The ids of `pin_snapshot` that have not been unpinned, also expired ones. An empty set stays.

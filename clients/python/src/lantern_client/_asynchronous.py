@@ -80,4 +80,5 @@ class AsyncClient(BaseClient, AsyncInterface):
                 reply = await self._batcher.send_commit(*arguments) if self._batcher.can_combine(url, call) else None
                 return state.decode_reply(reply or await self._pool.send_request(*arguments))
             except (AttemptError, TransportError) as failure:
-                await asyncio.sleep(state.get_retry_delay(failure))
+                for delay in state.iterate_retry_delays(failure):
+                    await asyncio.sleep(delay)

@@ -78,4 +78,5 @@ class Client(BaseClient, BlockingInterface):
                 reply = self._batcher.send_commit(*arguments) if self._batcher.can_combine(url, call) else None
                 return state.decode_reply(reply or self._pool.send_request(*arguments))
             except (AttemptError, TransportError) as failure:
-                time.sleep(state.get_retry_delay(failure))
+                for delay in state.iterate_retry_delays(failure):
+                    time.sleep(delay)

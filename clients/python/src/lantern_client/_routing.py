@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar, cast
 from urllib.parse import urlsplit
@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import orjson
 
 from ._encoding import describe_failed_operation
+from ._retry_budget import RetryBudgets, draw_overload_backoff, draw_token_poll_delay
 from ._sessions import ClockSamples, FollowedOwner, PendingRequests, TenantSession, VectorFields
 from ._transaction import generate_request_id, generate_uuid
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
@@ -150,6 +151,8 @@ class Router:
         self.url_index = random.randrange(len(self.urls))
         self.follow_owner = follow_owner
         self.clock_samples = ClockSamples()
+        # Those of the calls that belong to no single tenant.
+        self.retry_budgets = RetryBudgets()
         self._exclusion_ends: dict[str, float] = {}
 
     def is_excluded(self, url: str) -> bool:
@@ -169,7 +172,7 @@ class Router:
 
 
 class RetryState(Generic[T]):
-    """The attempts of one call. Send `prepare_attempt()`, then call `decode_reply`, or `get_retry_delay` on failure.
+    """The attempts of one call. Send `prepare_attempt()`, then call `decode_reply`, or else `iterate_retry_delays`.
 
     Each attempt first needs the replies to `create_lookup()`. That ties a change to one incarnation of the tenant.
     """
@@ -184,6 +187,9 @@ class RetryState(Generic[T]):
         self._url = ""
         self._owner: FollowedOwner | None = None
         self._backoff = INITIAL_BACKOFF_SECONDS
+        self._refusal_count = 0
+        budgets = (call.session or router).retry_budgets
+        self._retry_budget = budgets.reads if call.kind in ("read", "query") else budgets.writes
         self._send_time = 0.0
         self._drop_generation: int | None = None
         self._incarnation = call.pending_requests.get(call.request_id or "") if call.pending_requests else None
@@ -286,6 +292,7 @@ class RetryState(Generic[T]):
                     self._update_session(self._call.session, body, reply.headers)
                 self._record_clocks(reply.headers.get("lantern-clock", ""))
                 self._set_pending(False)
+                self._retry_budget.record_success()
                 if self._call.record_reply:
                     self._call.record_reply(body)
                 return cast(T, body)
@@ -300,25 +307,41 @@ class RetryState(Generic[T]):
         # A proxy would repeat a redirect, and its rejection of a malformed request or of missing credentials.
         raise TransportError(cause, was_sent=True, is_retryable=not 300 <= reply.status <= 403)
 
-    def get_retry_delay(self, failure: "AttemptError | TransportError") -> float:
-        """Returns the seconds until the next attempt. Raises the call's error if there is to be none."""
+    def iterate_retry_delays(self, failure: "AttemptError | TransportError") -> Iterator[float]:
+        """Yields the seconds to sleep before the next attempt. Raises the call's error if there is to be none."""
         error, attempt_seconds = self._convert_failure(failure), time.monotonic() - self._send_time
         if error.details.get("retryable"):
-            if self._call.session:
-                self._call.session.followed_owner = self._call.session.owner_url = None
-            self._router.leave_url(self._url, has_replied=isinstance(failure, AttemptError))
+            refusal = failure if isinstance(failure, AttemptError) and error.code == "overloaded" else None
+            self._reroute_call(refusal, has_replied=isinstance(failure, AttemptError))
             retry_after = failure.retry_after if isinstance(failure, AttemptError) else 0
             delay = retry_after + self._backoff * random.random()
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
-            retry_time = time.monotonic() + delay
+            if refusal:
+                delay = max(delay, draw_overload_backoff(retry_after, self._refusal_count, self.deadline))
+                self._refusal_count += 1
             has_reached_node = isinstance(failure, AttemptError) or self._call.has_reached_node
-            if has_reached_node or attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
-                self._unreachable_deadline = retry_time + self._client_timeout
-            if retry_time < min(self.deadline, self._unreachable_deadline):
+            while (retry_time := time.monotonic() + delay) < self.deadline:
+                if has_reached_node or attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
+                    self._unreachable_deadline = retry_time + self._client_timeout
+                if retry_time >= self._unreachable_deadline:
+                    break
                 self._previous_error = error
-                return delay
+                yield delay
+                if not refusal or self._retry_budget.take_token(time.monotonic()):
+                    return
+                delay = draw_token_poll_delay()
         self._set_pending(error.outcome == "unknown")
         raise error from error.__cause__
+
+    def _reroute_call(self, refusal: "AttemptError | None", *, has_replied: bool) -> None:
+        """Every URL leads to the owner, so an overload keeps the route unless another node has refused the attempt."""
+        session = self._call.session
+        if refusal and session and refusal.headers.get("lantern-owner"):
+            self._record_owner(session, refusal.headers)
+        elif not (refusal and self._owner):
+            if session:
+                session.followed_owner = session.owner_url = None
+            self._router.leave_url(self._url, has_replied=has_replied)
 
     def _get_vector_fields(self) -> VectorFields:
         return self._vector_fields if self._vector_fields.incarnation == self._incarnation else VectorFields()
@@ -379,6 +402,9 @@ class RetryState(Generic[T]):
         if self._call.kind == "change":
             session.vector_fields = VectorFields()
         session.observe_position(body.get("position", 0))
+        self._record_owner(session, headers)
+
+    def _record_owner(self, session: TenantSession, headers: Mapping[str, str]) -> None:
         owner = FollowedOwner(headers.get("lantern-owner", "").rstrip("/"), headers.get("lantern-database", ""))
         session.owner_url = owner.url
         if self._router.follow_owner and owner != session.followed_owner:
@@ -415,5 +441,7 @@ class AttemptError(Exception):
     def __init__(self, details: dict[str, Any], headers: Mapping[str, str]) -> None:
         self.details = details
         self.trace_id = headers.get("lantern-trace-id")
-        retry_after = headers.get("retry-after", "")
+        self.headers = headers
+        # The commits of a batch have no header of their own.
+        retry_after = str(details.get("retry_after", headers.get("retry-after", "")))
         self.retry_after = int(retry_after) if retry_after.isdecimal() else 0

@@ -6,6 +6,8 @@ import time
 from collections import OrderedDict
 from typing import NamedTuple
 
+from ._retry_budget import RetryBudgets
+
 MAX_PENDING_REQUEST_COUNT = 100_000
 MAX_CLOCK_SAMPLE_COUNT = 32
 MAX_PINNED_POSITION_COUNT = 1024
@@ -43,12 +45,13 @@ class TenantSession:
         self.path = path
         self.position = 0
         self.followed_owner: FollowedOwner | None = None
-        # The `Lantern-Owner` of the last successful reply, unless an attempt has failed since.
+        # The `Lantern-Owner` of the last success or `overloaded`, unless an attempt has failed otherwise since.
         self.owner_url: str | None = None
         self.owner_id: str | None = None
         self.incarnation: int | None = None
         self.vector_fields = VectorFields()
         self.pending_requests = PendingRequests()
+        self.retry_budgets = RetryBudgets()
         # By request id, the names of the targets of this tenant's copies.
         self.copy_targets: OrderedDict[str, str] = OrderedDict()
         # By position, the ids of `pin_snapshot` that have not been unpinned, also expired ones. An empty list stays.

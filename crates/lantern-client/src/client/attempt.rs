@@ -30,6 +30,8 @@ pub(super) struct AttemptFailure {
     /// The HTTP status, if there was a reply.
     pub(super) status: Option<StatusCode>,
     pub(super) retry_after: Option<Duration>,
+    /// Whether the reply names the tenant's owner.
+    pub(super) names_owner: bool,
     /// Whether a proxy has rejected the request, and would reject every retry.
     pub(super) is_final: bool,
 }
@@ -41,7 +43,7 @@ impl AttemptFailure {
         source: Box<dyn std::error::Error + Send + Sync>,
     ) -> Self {
         let error = Error::Transport { url: url.to_string(), outcome, source };
-        Self { error, status: None, retry_after: None, is_final: false }
+        Self { error, status: None, retry_after: None, names_owner: false, is_final: false }
     }
 }
 
@@ -173,12 +175,17 @@ impl Client {
             let message = format!("the server is not a node of database {id}");
             return Err(create_failure(Outcome::Unknown, message.into()));
         }
-        if let Some(session) = call.session {
-            session.lock().owner_url = get_header("lantern-owner").map(str::to_owned);
+        let (status, owner_url) = (response.status(), get_header("lantern-owner"));
+        let names_owner = owner_url.is_some_and(|url| !url.is_empty());
+        // A node may refuse a request before it has looked up the owner.
+        let session =
+            call.session.filter(|_| names_owner || status != StatusCode::TOO_MANY_REQUESTS);
+        if let Some(session) = session {
+            session.lock().owner_url = owner_url.map(str::to_owned);
         }
-        if let (true, Some(session)) = (self.0.options.follow_owner, call.session) {
+        if let (true, Some(session)) = (self.0.options.follow_owner, session) {
             // The token is never sent over a weaker scheme than the configured one.
-            session.lock().followed_owner = (get_header("lantern-owner"))
+            session.lock().followed_owner = owner_url
                 .and_then(|url| parse_url(url).ok())
                 .filter(|url| url.scheme() == base_url.scheme())
                 .zip(get_header(DATABASE_HEADER).filter(|id| !id.is_empty()))
@@ -191,9 +198,9 @@ impl Client {
             call.session.inspect(|session| session.lock().owner_id = Some(clock.node_id));
         }
         let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
-        let status = response.status();
         let body = response.bytes().await.map_err(convert_error)?;
         decode_reply(call, base_url, status, retry_after, &body)
+            .map_err(|failure| AttemptFailure { names_owner, ..failure })
     }
 }
 
@@ -223,8 +230,12 @@ pub(super) fn decode_reply<T: DeserializeOwned>(
         )),
         reply => reply.map_err(reject_body)?.error,
     };
+    // The commits of a batch have no header of their own.
+    let own_retry_after = error.details.get("retry_after").and_then(|value| value.as_u64());
+    let retry_after = own_retry_after.and_then(|seconds| seconds.try_into().ok()).or(retry_after);
     Err(AttemptFailure {
         error: error.into(),
+        names_owner: false,
         status: Some(status),
         is_final: false,
         retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),

@@ -135,11 +135,15 @@ impl Client {
             BatchResult::Attempted(result) => BatchResult::Attempted(result.and_then(|reply| {
                 // The next commit is then sent alone, and learns the new owner from its headers.
                 let mut session = session.lock();
-                if session.owner_url != reply.owner_url {
+                let names_owner = reply.owner_url.is_some();
+                if session.owner_url != reply.owner_url
+                    && (names_owner || reply.status.as_u16() != 429)
+                {
                     (session.owner_url, session.followed_owner) = (None, None);
                 }
                 let retry_after = matches!(reply.status.as_u16(), 429 | 503).then_some(1);
                 decode_reply(call, base_url, reply.status, retry_after, reply.body.get().as_bytes())
+                    .map_err(|failure| AttemptFailure { names_owner, ..failure })
             })),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use lantern_api::Outcome;
+use lantern_api::{ErrorCode, Outcome};
 use reqwest::Url;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
@@ -12,7 +12,11 @@ use super::{
     attempt::{AttemptEvents, AttemptFailure},
     batches::BatchResult,
 };
-use crate::{Error, changes::CallKind};
+use crate::{
+    Error,
+    changes::CallKind,
+    retry_budget::{RetryBudget, RetryBudgets, draw_overload_backoff, wait_for_token},
+};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -30,6 +34,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<T, Error> {
         let mut backoff = INITIAL_BACKOFF;
+        let mut refusal_count = 0;
         let mut previous_error = None;
         let mut unreachable_deadline = Instant::now() + self.0.options.timeout;
         let mut is_batched = self.can_batch(call);
@@ -82,7 +87,10 @@ impl Client {
             };
             drop(permit);
             let mut failure = match result {
-                Ok(reply) => return Ok(reply),
+                Ok(reply) => {
+                    self.update_retry_budget(call, RetryBudget::record_success);
+                    return Ok(reply);
+                }
                 Err(failure) => failure,
             };
             if rejected_batch_time.is_some() && matches!(failure.error, Error::Transport { .. }) {
@@ -108,23 +116,51 @@ impl Client {
             if failure.is_final || !failure.error.is_retryable() {
                 return Err(failure.error);
             }
-            if let Some(session) = call.session {
-                let mut session = session.lock();
-                (session.owner_url, session.followed_owner) = (None, None);
+            let is_overloaded = failure.error.get_code() == Some(ErrorCode::Overloaded);
+            // Every URL leads to the owner, so an overload keeps the route unless another node has
+            // refused the attempt.
+            if !(is_overloaded && (failure.names_owner || owner.is_some())) {
+                if let Some(session) = call.session {
+                    let mut session = session.lock();
+                    (session.owner_url, session.followed_owner) = (None, None);
+                }
+                self.leave_url(base_url, failure.error.get_code().is_some());
             }
-            self.leave_url(base_url, failure.error.get_code().is_some());
-            let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
-            let retry_time = Instant::now() + delay;
-            let has_reached_node = events.has_reached_node || failure.error.get_code().is_some();
-            if has_reached_node || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
-                unreachable_deadline = retry_time + self.0.options.timeout;
+            let retry_after = failure.retry_after.unwrap_or_default();
+            let mut delay = retry_after + backoff.mul_f64(rand::random());
+            if is_overloaded {
+                delay = delay.max(draw_overload_backoff(retry_after, refusal_count, deadline));
+                refusal_count += 1;
             }
-            if retry_time >= deadline.min(unreachable_deadline) {
+            let is_reachable = events.has_reached_node
+                || failure.error.get_code().is_some()
+                || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME;
+            let retry_deadline =
+                if is_reachable { deadline } else { deadline.min(unreachable_deadline) };
+            if Instant::now() + delay >= retry_deadline {
                 return Err(failure.error);
             }
-            previous_error = Some(failure.error);
             tokio::time::sleep(delay).await;
+            let take_token = || self.update_retry_budget(call, RetryBudget::take_token);
+            if is_overloaded && !wait_for_token(take_token, deadline).await {
+                return Err(failure.error);
+            }
+            if is_reachable {
+                unreachable_deadline = Instant::now() + self.0.options.timeout;
+            }
+            previous_error = Some(failure.error);
             backoff = MAX_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    fn update_retry_budget<T>(&self, call: &Call, update: impl FnOnce(&mut RetryBudget) -> T) -> T {
+        let update_budget = |budgets: &mut RetryBudgets| match call.kind {
+            CallKind::Read | CallKind::Query => update(&mut budgets.reads),
+            _ => update(&mut budgets.writes),
+        };
+        match call.session {
+            Some(session) => update_budget(&mut session.lock().retry_budgets),
+            None => update_budget(&mut self.0.retry_budgets.lock()),
         }
     }
 

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Answers every commit with `reply`. Returns the URL, and the database id that each commit names.
-async fn start_node(
+pub async fn start_node(
     reply: Reply,
     owner_url: &str,
     database_id: &str,

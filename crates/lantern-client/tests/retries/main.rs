@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod batches;
+mod budget;
 mod connections;
 mod followed_owners;
 
