@@ -114,11 +114,14 @@ impl Configuration {
             fault_duration: random.draw_duration(8000..45_000),
             max_fault_interval: random.draw_duration(2000..12_000),
         };
-        // Deriving the zones leaves the other settings of every seed as they are.
+        // Deriving the zones and the contention leaves the other settings of every seed as they are.
         configuration.zone_count =
             [0, 0, 2, 3][configuration.fault_duration.as_millis() as usize % 4];
         if configuration.zone_count > 0 {
             configuration.fault_kinds.push(FaultKind::ZoneFailure);
+        }
+        if (configuration.fault_duration.as_millis() / 4).is_multiple_of(3) {
+            configuration.fault_kinds.extend(FaultKind::CONTENDED);
         }
         configuration
     }

@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_bucket::{Connectivity, FaultProfile, simulated::ShardSet};
+use lantern_contention::HostSchedule;
 use lantern_node::NetworkConditions;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
@@ -26,6 +27,8 @@ pub enum Fault {
     Drain { node: usize },
     /// SIGSTOP after `poll_count` more task polls, so at an arbitrary await.
     Pause { node: usize, poll_count: u64, stops_clock: bool },
+    /// A node's tasks and timers run late in bursts, and it may pause for a few seconds.
+    Starvation { node: usize, host: HostSchedule },
     /// Blocks each link from its first node to its second.
     Partition { links: Vec<(usize, usize)> },
     /// Cuts a node off from the bucket.
@@ -41,6 +44,8 @@ pub enum Fault {
     FrozenMemberList { node: usize },
     /// Changes the behaviour of the bucket for all nodes.
     BrownOut { profile: Box<FaultProfile> },
+    /// The bucket's requests for the keys of `shards` hang until the fault ends, for all nodes.
+    StalledShards { shards: ShardSet },
     /// Delays and resets connections between nodes.
     LossyNetwork { conditions: NetworkConditions },
 }
@@ -166,6 +171,11 @@ impl SimulatedCluster {
             Fault::Pause { node, poll_count, stops_clock } => {
                 self.run_pause(node, poll_count, stops_clock, end).await;
             }
+            Fault::Starvation { node, host } if let Some(instance) = self.get_instance(node) => {
+                instance.process.start_starvation(host.starvation, host.seed);
+                end.await;
+                instance.process.stop_starvation();
+            }
             _ => end.await,
         }
         self.recorder.record_event(format_args!("fault ends: {fault:?}"));
@@ -219,6 +229,7 @@ impl SimulatedCluster {
             false => self.configuration.bucket_profile,
         });
         let mut connectivities = vec![Connectivity::Connected; self.count_hosts()];
+        let mut stalled_shards = Vec::new();
         for fault in self.faults.active_faults.lock().values() {
             match fault {
                 Fault::Crash { node, loses_power: true, .. } => {
@@ -231,12 +242,14 @@ impl SimulatedCluster {
                     connectivities[*node] = *connectivity
                 }
                 Fault::BrownOut { profile } => self.store.set_profile(**profile),
+                Fault::StalledShards { shards } => stalled_shards.extend(shards.iterate_indexes()),
                 Fault::LossyNetwork { conditions } => {
                     self.network.set_conditions(conditions.clone())
                 }
                 _ => {}
             }
         }
+        self.store.set_stalled_shards(stalled_shards.into_iter().collect());
         for (node, connectivity) in connectivities.into_iter().enumerate() {
             self.store.create_client(&format_address(node)).set_connectivity(connectivity);
         }

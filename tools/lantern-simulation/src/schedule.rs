@@ -1,9 +1,11 @@
 //! The random schedule of faults.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_bucket::{Connectivity, FaultProfile, simulated::ShardSet};
+use lantern_contention::{Contention, HostSchedule};
 use lantern_node::NetworkConditions;
+use lantern_runtime::Starvation;
 use tokio::time::sleep;
 
 use crate::{
@@ -51,6 +53,10 @@ pub(crate) enum FaultKind {
     StandbyThenOwner,
     /// All nodes of a zone crash, pause or lose the other zones. Only a cluster with zones has it.
     ZoneFailure,
+    Starvation,
+    StalledShards,
+    /// All nodes are starved, shards of the bucket pause, and a node crashes.
+    Contention,
 }
 
 impl FaultKind {
@@ -77,6 +83,10 @@ impl FaultKind {
         Self::UnawareOwner,
         Self::StandbyThenOwner,
     ];
+
+    /// The faults of shared hosts and of a sharded bucket, which a third of the seeds have.
+    pub(crate) const CONTENDED: [Self; 3] =
+        [Self::Starvation, Self::StalledShards, Self::Contention];
 }
 
 impl SimulatedCluster {
@@ -112,6 +122,24 @@ impl SimulatedCluster {
             }
             FaultKind::PauseWithStoppedClock => {
                 Fault::Pause { node, poll_count: 0, stops_clock: true }
+            }
+            FaultKind::Starvation => {
+                let withheld_share = random.choose(&[0.2, 0.6, 0.85]);
+                let starvation = Starvation { withheld_share, ..Starvation::SEVERE };
+                Fault::Starvation {
+                    node,
+                    host: HostSchedule { starvation, seed: random.draw_seed() },
+                }
+            }
+            FaultKind::StalledShards => {
+                let indexes = 0..random.choose(&[1, 2, 5, 10]);
+                let shards = indexes.map(|_| random.draw(0..ShardSet::SHARD_COUNT)).collect();
+                Fault::StalledShards { shards }
+            }
+            FaultKind::Contention => {
+                let contention = Contention::new(self.count_hosts(), random.draw_seed());
+                let size = random.draw(0.5..Contention::MAX_SIZE);
+                return self.inject_contention(Contention { size, duration, ..contention }, node);
             }
             FaultKind::Partition => self.draw_partition(node),
             FaultKind::BucketPartition => {
@@ -223,6 +251,33 @@ impl SimulatedCluster {
             }
         };
         self.inject_fault(fault, duration);
+    }
+
+    /// Starts the fault `contended`, in which `crashed_node` crashes.
+    pub fn inject_contention(&self, contention: Contention, crashed_node: usize) {
+        for node in 0..contention.host_count {
+            let host = contention.get_host_schedule(node);
+            self.inject_fault(Fault::Starvation { node, host }, contention.duration);
+        }
+        for [change, next_change] in contention.list_shard_changes().array_windows() {
+            if change.stalled_shards != ShardSet::EMPTY {
+                let fault = Fault::StalledShards { shards: change.stalled_shards };
+                self.schedule_fault(fault, change.time..next_change.time);
+            }
+        }
+        let fault = Fault::Crash { node: crashed_node, disk: DiskState::Old, loses_power: false };
+        self.schedule_fault(fault, contention.get_crash_period());
+    }
+
+    /// Injects `fault` during `period`, counted from now, unless the faults have ended.
+    fn schedule_fault(&self, fault: Fault, period: Range<Duration>) {
+        let cluster = self.clone();
+        self.runtime.spawn(async move {
+            sleep(period.start).await;
+            if !cluster.is_healed() {
+                cluster.inject_fault(fault, period.end - period.start);
+            }
+        });
     }
 
     pub(crate) fn draw_transfer_limit(&self, node: usize) -> Fault {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lantern_api::TenantName;
 use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_contention::Contention;
 use lantern_node::Layout;
 use lantern_simulation::{
     Configuration, DiskState, Fault, Simulation, Step, Trap, TrapAction, run_scenario,
@@ -304,4 +305,14 @@ fn fresh_machine_is_the_only_successor() {
             placement.assert_claims(simulation, &[0], 1);
         },
     );
+}
+
+#[test]
+fn hosts_are_starved_and_shards_pause_while_the_hottest_owner_crashes() {
+    check_scenario(make_first_tenant_hot, async |simulation| {
+        let duration = Duration::from_secs(60);
+        let contention = Contention { duration, ..Contention::new(5, 1) };
+        simulation.cluster.inject_contention(contention, split_nodes(simulation).0);
+        sleep(duration).await;
+    });
 }
