@@ -1,13 +1,17 @@
 //! The flags of `lantern bench`, and the settings that they resolve to.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgAction, Args};
+use http::HeaderValue;
+use lantern_contention::Contention;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::faults::{FaultKind, Victim};
+use crate::faults::{AgentArguments, FaultKind, Victim};
+use crate::http::{Credentials, create_tls_connector};
 use crate::load::{Traffic, TrafficPattern, VectorDistribution};
 use crate::workload::{FULL_NODE_COUNT, ScaledLimits, WorkloadName};
 
@@ -15,6 +19,7 @@ use crate::workload::{FULL_NODE_COUNT, ScaledLimits, WorkloadName};
 const BULK_CACHE_COUNT: u32 = 3;
 const CORES_PER_NODE: usize = 2;
 const REQUESTS_PER_SECOND_PER_THREAD: f64 = 6_000.0;
+const DEFAULT_FAULT_DURATION: Duration = Duration::from_secs(30);
 const MAX_SECONDS: f64 = 86_400.0;
 const MAX_RATE: f64 = 10e6;
 
@@ -24,6 +29,10 @@ fn parse_seconds(text: &str) -> Result<f64, String> {
 
 fn parse_rate(text: &str) -> Result<f64, String> {
     parse_bounded_number(text, MAX_RATE)
+}
+
+fn parse_fault_size(text: &str) -> Result<f64, String> {
+    parse_bounded_number(text, Contention::MAX_SIZE)
 }
 
 fn parse_bounded_number(text: &str, max: f64) -> Result<f64, String> {
@@ -51,6 +60,8 @@ pub struct BenchArguments {
     pub remote: RemoteArguments,
     #[command(flatten, next_help_heading = "Faults")]
     pub faults: FaultArguments,
+    #[command(flatten, next_help_heading = "`contended` on separate machines")]
+    pub agent: AgentArguments,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -148,6 +159,9 @@ pub struct LocalArguments {
     /// The `lantern` executable of the cluster, to measure another version [default: this one].
     #[arg(long, value_name = "FILE")]
     pub executable: Option<PathBuf>,
+    /// That of the nodes alone, so that two versions run on the same simulator [default: --executable].
+    #[arg(long, value_name = "FILE")]
+    pub node_executable: Option<PathBuf>,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -182,6 +196,17 @@ pub struct RemoteArguments {
     pub start_at: Option<u64>,
 }
 
+impl RemoteArguments {
+    pub(crate) fn load_credentials(&self) -> Result<Credentials> {
+        let create_header = |token: &str| HeaderValue::try_from(format!("Bearer {}", token.trim()));
+        let authorization = self.token.as_deref().map(create_header).transpose();
+        Ok(Credentials {
+            authorization: authorization.context("--token is not a valid header value")?,
+            tls: self.tls_ca.as_deref().map(create_tls_connector).transpose()?,
+        })
+    }
+}
+
 #[derive(Args, Clone, Debug)]
 pub struct FaultArguments {
     /// Faults to inject, in order.
@@ -190,9 +215,12 @@ pub struct FaultArguments {
     /// Seconds from the start of the measurement to the first fault.
     #[arg(long, default_value_t = 10.0, value_parser = parse_seconds)]
     pub fault_at: f64,
-    /// Seconds until a fault is undone, and a killed node restarts.
-    #[arg(long, default_value_t = 30.0, value_parser = parse_seconds)]
-    pub fault_duration: f64,
+    /// Seconds until a fault is undone, and a killed node restarts [default: 30, and 120 for `contended`].
+    #[arg(long, value_parser = parse_seconds)]
+    pub fault_duration: Option<f64>,
+    /// Multiplies the numbers of pausing hosts and of pausing shards in `contended`; at most 3.
+    #[arg(long, default_value_t = 1.0, value_parser = parse_fault_size)]
+    pub fault_size: f64,
     /// Seconds from the end of one fault to the next.
     #[arg(long, default_value_t = 10.0, value_parser = parse_seconds)]
     pub fault_gap: f64,
@@ -210,6 +238,16 @@ pub struct FaultArguments {
     /// was undone, and before the next. Without faults it counts from the start of the measurement.
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub recovery_timeout: Option<f64>,
+}
+
+impl FaultArguments {
+    pub(crate) fn get_duration(&self, kind: FaultKind) -> Duration {
+        match (self.fault_duration, kind) {
+            (Some(seconds), _) => Duration::from_secs_f64(seconds),
+            (None, FaultKind::Contended) => Contention::DEFAULT_DURATION,
+            (None, _) => DEFAULT_FAULT_DURATION,
+        }
+    }
 }
 
 /// The load of a run, with every default filled in. Reports include it.

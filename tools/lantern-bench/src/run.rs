@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::{MissedTickBehavior, interval_at};
 
 use crate::arguments::BenchArguments;
-use crate::faults::{FaultKind, run_schedule};
+use crate::faults::{FaultKind, run_agent, run_schedule, watch_verdicts};
 use crate::load::Driver;
 use crate::report::{AuditKind, Report, ResourceSample, ResourceSampler};
 use crate::session::{Progress, Session};
@@ -19,6 +19,9 @@ const STATUS_LINE_INTERVAL_SECONDS: u64 = 5;
 
 /// Runs `lantern bench` and prints its report. Fails if the run is not clean.
 pub async fn run_bench(arguments: BenchArguments) -> Result<()> {
+    if arguments.agent.is_agent() {
+        return run_agent(&arguments).await;
+    }
     let report = match &arguments.merge[..] {
         [] => measure_workload(&arguments).await?,
         paths => Report::merge_files(paths)?,
@@ -79,17 +82,29 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
         ResourceSampler::new(driver.router.clone(), session.bucket_shards.clone(), simulator_pid);
     let mut faults = Vec::new();
     let has_query_surge = arguments.faults.fault.contains(&FaultKind::QuerySurge);
+    let collect_verdicts = async {
+        // Every generator would get the same verdicts, and the merged report has those of the first.
+        let is_needed = arguments.faults.fault.contains(&FaultKind::Contended);
+        if is_needed && settings.generator_index == 0 {
+            watch_verdicts(&driver.router, start, end).await
+        } else {
+            None
+        }
+    };
     let run_load = async {
         Ok(tokio::join!(
             driver.run_load(&workers, load_start, end, has_query_surge),
             run_schedule(session, &arguments.faults, (start, end), &mut faults),
             collect_samples(&driver, &mut sampler, start, start, end),
+            collect_verdicts,
             display_status(&driver, &progress, load_start, end),
         ))
     };
-    let (load_result, fault_result, resources, ()) = run_until_interrupt(run_load).await?;
+    let (load_result, fault_result, resources, verdicts, ()) =
+        run_until_interrupt(run_load).await?;
 
     let mut report = Report::new(settings.clone(), resources, faults);
+    report.verdicts = verdicts;
     let exit_result = check_nodes_running(session);
     let audit_result = run_until_interrupt(async {
         progress.begin_phase("Settling");
@@ -139,7 +154,7 @@ fn check_internal_errors(report: &Report) -> Result<()> {
     Ok(())
 }
 
-fn compute_load_start(start_at: Option<u64>) -> Result<Instant> {
+pub(crate) fn compute_load_start(start_at: Option<u64>) -> Result<Instant> {
     let Some(start_at) = start_at else { return Ok(Instant::now()) };
     let unix_time = SystemTime::now().duration_since(UNIX_EPOCH)?;
     let wait = (Duration::from_secs(start_at).checked_sub(unix_time)).with_context(|| {

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use http::{HeaderValue, Method};
+use http::Method;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::Value;
 
 use crate::arguments::{BenchArguments, Settings, get_core_count};
 use crate::cluster::{ClusterOptions, LocalCluster};
-use crate::http::{Credentials, Endpoint, Router, Workers, create_tls_connector};
+use crate::faults::{FaultKind, check_shard_stalls};
+use crate::http::{Endpoint, Router, Workers};
 use crate::load::Driver;
 
 /// A progress bar on a terminal, and plain lines on stderr otherwise.
@@ -64,12 +65,7 @@ impl Session {
         let BenchArguments { local, remote, .. } = arguments;
         let progress = Progress::new()?;
         progress.begin_phase("Starting");
-        let mut credentials = Credentials::default();
-        if let Some(token) = &remote.token {
-            let value = HeaderValue::try_from(format!("Bearer {}", token.trim()));
-            credentials.authorization = Some(value.context("--token is not a valid header value")?);
-        }
-        credentials.tls = remote.tls_ca.as_deref().map(create_tls_connector).transpose()?;
+        let credentials = remote.load_credentials()?;
         let workers = Arc::new(Workers::start(arguments.get_thread_count(&settings))?);
         let router = Arc::new(Router::new(
             credentials,
@@ -101,6 +97,7 @@ impl Session {
                     .split_whitespace()
                     .map(str::to_owned)
                     .collect(),
+                node_executable: local.node_executable.clone(),
                 node_arguments,
                 node_cpus: local.node_cpus.clone(),
                 external_bucket: local.store.describe_bucket()?,
@@ -123,6 +120,9 @@ impl Session {
         }
         if let Some(settings) = arguments.resolve_profile_settings(&session.driver.settings)? {
             session.update_bucket_profile(&settings).await?;
+        }
+        if session.cluster.is_some() && arguments.faults.fault.contains(&FaultKind::Contended) {
+            check_shard_stalls(&session.bucket_shards).await?;
         }
         Ok(session)
     }

@@ -19,7 +19,7 @@ pub async fn run_lantern(arguments: &str) -> String {
     stdout
 }
 
-fn read_report(path: &std::path::Path) -> Value {
+pub fn read_report(path: &std::path::Path) -> Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 

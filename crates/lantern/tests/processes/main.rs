@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods)]
 
 #[cfg(feature = "external-s3")]
+mod contended;
 mod external_s3;
 mod faults;
 mod harness;

@@ -4,6 +4,7 @@ mod process;
 mod proxy;
 mod store;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
@@ -29,6 +30,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(45);
 pub struct ClusterOptions {
     /// The `lantern` executable.
     pub executable: PathBuf,
+    /// Another executable for the nodes, but not for the simulator.
+    pub node_executable: Option<PathBuf>,
     /// Receives `bucket/`, `node-N/`, the log files and `cluster.json`.
     pub data_directory: PathBuf,
     pub node_count: usize,
@@ -56,6 +59,7 @@ impl ClusterOptions {
     pub fn new(executable: impl Into<PathBuf>, data_directory: impl Into<PathBuf>) -> Self {
         Self {
             executable: executable.into(),
+            node_executable: None,
             data_directory: data_directory.into(),
             node_count: 3,
             zone_count: 0,
@@ -187,10 +191,11 @@ impl LocalCluster {
                 SocketAddr::from(([127, 0, 0, 1], port))
             }
         };
-        let mut command = Command::new(&self.options.executable);
+        let executable = self.options.node_executable.as_ref().unwrap_or(&self.options.executable);
+        let mut command = Command::new(executable);
         if let Some(cpus) = self.options.node_cpus.iter().cycle().nth(index) {
             command = Command::new("taskset");
-            command.args(["--cpu-list", cpus]).arg(&self.options.executable);
+            command.args(["--cpu-list", cpus]).arg(executable);
         }
         command
             .args(["serve", "--bucket", &self.bucket.uri, "--endpoint", &self.bucket.url])
@@ -251,6 +256,11 @@ impl LocalCluster {
 
     pub fn get_node_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    /// Returns whether each node has a CPU list of its own.
+    pub fn has_exclusive_cores(&self) -> bool {
+        BTreeSet::from_iter(&self.options.node_cpus).len() >= self.nodes.len()
     }
 
     /// Returns the index of the zone of the node `index`.

@@ -1,5 +1,6 @@
 //! Fault schedules on real processes, and the measurement of the takeover after each fault.
 
+mod contended;
 mod inject;
 mod observe;
 mod probe;
@@ -17,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::arguments::FaultArguments;
 use crate::report::FaultReport;
 use crate::session::Session;
+pub use contended::AgentArguments;
+pub(crate) use contended::{check_shard_stalls, run_agent, watch_verdicts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -55,6 +58,8 @@ pub enum FaultKind {
     KillZone,
     /// Sends three times the queries.
     QuerySurge,
+    /// Starves and pauses nodes, pauses shards of the bucket, and kills the largest tenant's owner.
+    Contended,
     /// Injects nothing: measures the takeover whenever a node stops acknowledging commits.
     Observe,
 }
@@ -68,7 +73,7 @@ impl FaultKind {
             | Self::Partition
             | Self::PeerPartition
             | Self::InboundPartition => 3,
-            Self::Kill | Self::BucketPartition | Self::RollingRestart => 2,
+            Self::Kill | Self::Contended | Self::BucketPartition | Self::RollingRestart => 2,
             _ => 1,
         }
     }
@@ -90,9 +95,13 @@ impl FaultKind {
             is_local
                 || matches!(
                     self,
-                    Self::BrownOut | Self::RetryStorm | Self::QuerySurge | Self::Observe
+                    Self::BrownOut
+                        | Self::RetryStorm
+                        | Self::QuerySurge
+                        | Self::Contended
+                        | Self::Observe
                 ),
-            "--fault {self:?} needs a local cluster; with --url use observe, brown-out, retry-storm or query-surge"
+            "--fault {self:?} needs a local cluster; with --url use observe, contended, brown-out, retry-storm or query-surge"
         );
         Ok(())
     }
@@ -138,7 +147,7 @@ impl Fault {
         node_count: usize,
         random: &mut SmallRng,
     ) -> Self {
-        let duration = Duration::from_secs_f64(arguments.fault_duration);
+        let duration = arguments.get_duration(kind);
         let keeps_caches = arguments.keep_caches;
         if kind != FaultKind::Random {
             return Self { kind, victim: arguments.victim, duration, keeps_caches };
@@ -150,6 +159,7 @@ impl Fault {
                 FaultKind::Random
                     | FaultKind::KillZone
                     | FaultKind::QuerySurge
+                    | FaultKind::Contended
                     | FaultKind::Observe
             ) && kind.get_min_node_count() <= node_count
         });
@@ -186,7 +196,12 @@ pub(crate) async fn run_schedule(
         tokio::time::sleep_until(next_start.into()).await;
         let mut fault = Fault::draw(kind, arguments, settings.node_count, &mut random);
         fault.duration = fault.duration.min(end - next_start);
-        let report = inject::run_fault(session, fault, start, &mut random).await;
+        let report = if kind == FaultKind::Contended {
+            let contention = contended::plan_contention(arguments, &settings, next_start - start);
+            contended::run_contention(session, contention, start, next_start).await
+        } else {
+            inject::run_fault(session, fault, start, &mut random).await
+        };
         reports.push(report.with_context(|| format!("fault {:?}", fault.kind))?);
         next_start = Instant::now() + Duration::from_secs_f64(arguments.fault_gap);
     }

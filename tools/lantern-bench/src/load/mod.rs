@@ -28,7 +28,7 @@ use crate::workload::WorkloadName;
 use dataset::Dataset;
 pub use dataset::VectorDistribution;
 use documents::{BULK_BATCH_ROW_COUNT, ROWS_PER_ENTITY};
-pub use tenant::{CommitMix, Tenant};
+pub use tenant::{CommitMix, Tenant, format_tenant_name};
 pub use traffic::{Traffic, TrafficPattern};
 
 /// Bounds the generator's memory at about 1 GB. Arrivals beyond it count as failed.

@@ -70,9 +70,13 @@ pub struct TenantState {
     pub last_commit: Option<(TransactionId, Request)>,
 }
 
+pub fn format_tenant_name(prefix: &str, index: usize) -> String {
+    format!("{prefix}-{index}")
+}
+
 impl Tenant {
     pub fn new(index: usize, prefix: &str, preloaded_row_count: u32) -> Result<Self> {
-        let name = TenantName::new(&format!("{prefix}-{index}"))?;
+        let name = TenantName::new(&format_tenant_name(prefix, index))?;
         let state = TenantState {
             key_limit: preloaded_row_count,
             live_keys: (0..preloaded_row_count).collect(),

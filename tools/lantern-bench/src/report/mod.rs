@@ -1,6 +1,7 @@
 //! The result of a run: raw measurements, which merge across generators, and figures derived
 //! from them.
 
+mod contention;
 mod latency;
 mod recorder;
 mod recovery;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arguments::{Settings, get_core_count};
 use crate::faults::FaultKind;
+pub use contention::NodeVerdict;
 pub use latency::Latencies;
 pub use recorder::{Lag, LoadMeasurements, Recorder, RequestKind, RequestLatencies};
 pub use resources::{ResourceSample, ResourceSampler};
@@ -33,6 +35,9 @@ pub struct Report {
     /// One sample a second during `--settle`, and at least one.
     pub idle_resources: Vec<ResourceSample>,
     pub faults: Vec<FaultReport>,
+    /// The cluster's failure verdicts, in a run with the fault `contended`.
+    #[serde(default)]
+    pub verdicts: Option<Vec<NodeVerdict>>,
     pub recall: Vec<TenantRecall>,
     /// The number of generators whose measurements this report holds.
     pub included_generator_count: usize,
@@ -99,6 +104,7 @@ impl Report {
             resources,
             idle_resources: Vec::new(),
             faults,
+            verdicts: None,
             recall: Vec::new(),
             included_generator_count: 1,
             live_bytes: 0,

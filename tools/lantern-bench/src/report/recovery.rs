@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde::Serialize;
 
+use super::contention::ContentionSummary;
 use super::{FaultReport, Latencies, Report, ResourceSample};
+use crate::faults::FaultKind;
 
 /// The interval from the start of a fault to the next fault.
 #[derive(Clone, Debug, Serialize)]
@@ -13,6 +15,8 @@ pub struct RecoverySummary {
     /// The queries of the failed node's tenants, by their scheduled time in that interval.
     pub queries_from_10_to_60_seconds: Latencies<2>,
     pub queries_from_60_seconds: Latencies<2>,
+    /// Only the fault `contended` has this.
+    pub contention: Option<ContentionSummary>,
     #[serde(flatten)]
     pub overload: OverloadSummary,
 }
@@ -39,10 +43,15 @@ pub struct TenantSecond {
 }
 
 impl Report {
-    pub fn summarize_recovery(&self, fault: &FaultReport) -> RecoverySummary {
-        let next_fault_seconds = (self.faults.iter().map(|next| next.start_seconds))
+    /// Returns the start of the fault after `fault`, which is infinite if there is none.
+    pub(super) fn find_next_fault_seconds(&self, fault: &FaultReport) -> f64 {
+        (self.faults.iter().map(|next| next.start_seconds))
             .filter(|seconds| *seconds >= fault.end_seconds)
-            .fold(f64::INFINITY, f64::min);
+            .fold(f64::INFINITY, f64::min)
+    }
+
+    pub fn summarize_recovery(&self, fault: &FaultReport) -> RecoverySummary {
+        let next_fault_seconds = self.find_next_fault_seconds(fault);
         let collect_queries = |start_offset: f64, end_offset: f64| {
             let end_seconds = next_fault_seconds.min(fault.start_seconds + end_offset);
             self.collect_latencies(fault.start_seconds + start_offset, end_seconds).affected_queries
@@ -50,6 +59,8 @@ impl Report {
         RecoverySummary {
             queries_from_10_to_60_seconds: collect_queries(10.0, 60.0),
             queries_from_60_seconds: collect_queries(60.0, f64::INFINITY),
+            contention: (fault.kind == FaultKind::Contended)
+                .then(|| self.summarize_contention(fault)),
             overload: self.summarize_overload(fault.start_seconds, next_fault_seconds),
         }
     }
@@ -129,7 +140,6 @@ fn count_refusals(samples: &[ResourceSample]) -> BTreeMap<String, f64> {
 mod tests {
     use super::*;
     use crate::BenchArguments;
-    use crate::faults::FaultKind;
 
     /// Faults from 10 to 20 s and from 50 to 60 s, of 100 s. The failed query is at 35 s.
     fn create_report() -> Report {

@@ -133,6 +133,7 @@ impl Report {
                 fault.first_queries.get_quantile_ms(1.0) / 1e3,
             )?;
         }
+        recovery.contention.iter().try_for_each(|summary| write!(output, "{summary}"))?;
         write_overload(output, "  Until the next fault or the end:", &recovery.overload)
     }
 
