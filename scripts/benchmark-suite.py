@@ -40,6 +40,13 @@ OVERLOAD_SCENARIOS = {
     ),
 }
 MAX_RUN_COUNT = 32
+# journal/contended.md derives this model.
+CONTENDED = (
+    "customer --nodes 6 --zones 3 --node-cpus 0/1/2/3/4/5 --tenants 150 --skew 1 --preload 500000 --rate 5000"
+    " --query-rate 150 --warm-up 20 --duration 180 --fault contended --fault-at 5 --skip-audit"
+    " --node-flags '--cores 2 --cache-limit 650MiB --memory-limit 1024MiB'"
+    """ --profile-settings '{"max_reads_per_second": 100}'"""
+)
 SCENARIOS = {
     "peak": "peak",
     "commits-only": "peak --query-rate 0",
@@ -63,6 +70,7 @@ SCENARIOS = {
     ),
     "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000 --node-flags '--cores 8'",
     "churn": "churn --settle 120",
+    "contended": CONTENDED,
     "corpus": "corpus",
     "corpus-kill": "corpus --fault kill --fault-at 30",
     **{name: f"customer --skip-audit --warm-up 20 {flags}" for name, flags in OVERLOAD_SCENARIOS.items()},
@@ -99,6 +107,17 @@ def list_overload_failures(summary: dict[str, Any]) -> list[str]:
     return failures
 
 
+def format_contention(contention: dict[str, Any]) -> str:
+    verdicts, seconds = contention["verdicts_on_live_nodes"], contention["seconds_until_normal"]
+    return (
+        f"slowest commit {contention['slowest_commit_seconds']:.1f} s,"
+        f" {contention['failed_query_percent']:.1f}% of queries failed,"
+        f" {'unknown' if verdicts is None else len(verdicts)} false verdicts,"
+        f" {contention['moved_tenant_count']} moves,"
+        f" {'not normal' if seconds is None else f'normal after {seconds:.0f} s'}"
+    )
+
+
 def format_figures(report):
     summary, latencies = report["summary"], report["load"]["latencies"]
     cpu, bucket = summary["cpu"], summary["bucket"]
@@ -113,6 +132,9 @@ def format_figures(report):
         if fault["nodes"]:
             figures.append(f"takeover {'/'.join(worst)} of {fault['first_commits']['success_count']}")
         figures.append(f"others {format_milliseconds(during['commits'])}")
+    for recovery in summary["fault_recoveries"]:
+        if contention := recovery.get("contention"):
+            figures.append(format_contention(contention))
     if report["load"]["overload_refusals"]["success_count"]:
         refusals = report["load"]["overload_refusals"]
         figures.append(f"429s {refusals['success_count']} in {format_milliseconds(refusals)}")
