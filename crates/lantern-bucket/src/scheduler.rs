@@ -31,7 +31,7 @@ use crate::{
 /// successors' links are equally scarce at about this ratio.
 const REQUEST_COST_BYTES: u64 = 128 << 10;
 
-/// No optional attempt is sent for this long after a checkpoint or a merge lacked bandwidth.
+/// A shortage of bandwidth or of requests counts for this long after its last sign.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(10);
 
 /// The bytes of tail reads in flight, about 450 MB/s. On a fast link, more would only queue on the
@@ -44,6 +44,10 @@ const TYPICAL_SEGMENT_BYTES: u64 = 320 << 10;
 /// The requests in flight that 503 responses never take from checkpoints, from warming or from
 /// merges.
 const RESERVED_REQUESTS_PER_CORE: usize = 4;
+
+/// The reads that a lagging checkpoint waits for are charged this many times less. A large tenant needs
+/// hundreds of times the reads of a small one, and is the first whose commits are refused.
+const LAGGING_TENANT_WEIGHT: u64 = 64;
 
 /// Merges get the bytes in flight of one core for each such rate of the log's uploads, if that is
 /// more than the node's cores give them. They then read over 2.5 times what the log uploads.
@@ -120,6 +124,8 @@ pub(crate) struct Budget {
     log_upload_time: Duration,
     /// Until this time, checkpoints and merges are short of bandwidth.
     shortage_end_time: Duration,
+    /// Until this time, the store counts as being at its limit of requests.
+    pub(crate) request_shortage_end_time: Duration,
     /// See [`crate::takeover_reads`]. Nothing of `deferred_priority` or below is sent.
     pub(crate) takeover_end_time: Option<Duration>,
     pub(crate) deferred_priority: Option<Priority>,
@@ -142,6 +148,9 @@ impl Budget {
     }
 
     pub(crate) fn record_throttled_attempt(&mut self, priority: Priority, now: Duration) {
+        if self.request_limit.detect_exhaustion(now) {
+            self.request_shortage_end_time = now + SHORTAGE_DURATION;
+        }
         if priority <= Priority::Blob {
             self.urgent_throttle_count += 1;
             self.last_urgent_throttle_time = Some(now);
@@ -259,6 +268,8 @@ pub(crate) struct Channel {
     query_backlogs: BTreeMap<TenantKey, Backlog>,
     /// The tenants whose next query will probably miss the cache.
     pub(crate) cold_tenants: BTreeSet<TenantKey>,
+    /// See [`crate::Bucket::set_lagging_tenant`].
+    pub(crate) lagging_tenant: Option<TenantKey>,
     /// The admitted requests and bytes of each class.
     totals: [(u64, u64); Class::COUNT],
 }
@@ -366,7 +377,11 @@ impl Channel {
                 let grant = self.budget.admit(waiter.demand, now);
                 let (request_count, byte_count) = &mut self.totals[key.class as usize];
                 (*request_count, *byte_count) = (*request_count + 1, *byte_count + grant.size);
-                self.waiters.charge(key.class, key.tenant, REQUEST_COST_BYTES + grant.size);
+                let is_lagging =
+                    key.class == Class::Commit && Some(key.tenant) == self.lagging_tenant;
+                let weight = if is_lagging { LAGGING_TENANT_WEIGHT } else { 1 };
+                let cost = (REQUEST_COST_BYTES + grant.size) / weight;
+                self.waiters.charge(key.class, key.tenant, cost);
                 grants.push((sender, grant));
             }
         }

@@ -11,7 +11,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use lantern_scheduler::Class;
+use lantern_scheduler::{Class, TenantKey};
 use tokio::time::sleep;
 
 use crate::{Bucket, Priority, RequestKind};
@@ -42,6 +42,25 @@ impl Bucket {
     /// Returns whether the store's read limit is delaying takeovers, so that background reads wait.
     pub fn is_deferring_reads(&self) -> bool {
         self.0.scheduler.lock().get_budget(RequestKind::Get).deferred_priority.is_some()
+    }
+
+    /// Returns whether the cluster has exceeded the store's read limit in the last 10 s.
+    pub fn are_reads_scarce(&self) -> bool {
+        let now = self.0.runtime.now();
+        now < self.0.scheduler.lock().get_budget(RequestKind::Get).request_shortage_end_time
+    }
+
+    /// Returns whether reads are scarce and their bytes are not, so that few large ones are cheapest.
+    pub fn prefers_large_reads(&self) -> bool {
+        let now = self.0.runtime.now();
+        let mut scheduler = self.0.scheduler.lock();
+        let budget = scheduler.get_budget(RequestKind::Get);
+        now < budget.request_shortage_end_time && !budget.window.is_congested(now)
+    }
+
+    /// Gives `tenant` most of the reads in the class of commits, since its checkpoint waits for them.
+    pub fn set_lagging_tenant(&self, tenant: Option<TenantKey>) {
+        self.0.scheduler.lock().get_channel(RequestKind::Get).lagging_tenant = tenant;
     }
 
     /// Returns whether the store's read limit is delaying reads of the log or of commits now.

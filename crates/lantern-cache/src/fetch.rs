@@ -28,6 +28,10 @@ const MAX_SMALL_OBJECT_SIZE: Threshold = Threshold::new(512 << 10, 256..=2048);
 const MAX_COMMIT_OBJECT_SIZE: u64 = 4 * PAGE_SIZE;
 const SCARCE_REQUEST_THROTTLE_RATIO: f64 = 0.25;
 
+/// While reads are scarce, commits and checkpoints download an index in aligned pieces of this size.
+/// Scattered overwrites soon need every page of a key table and of an edge table.
+const WRITER_PIECE_SIZE: u64 = 512 << 10;
+
 /// Ranges at most this far apart share a GET. After a takeover, the bucket's read limit and the
 /// successors' links are equally scarce at about this many bytes for each request.
 const MAX_GAP: u64 = 128 << 10;
@@ -205,6 +209,19 @@ impl Cache {
                 &(start..(start + MAX_COALESCED_SIZE + MAX_GAP).clamp(range.end, end))
             }
             _ => range,
+        };
+        let index_end = object.payload_offset.unwrap_or(0);
+        let range = match has_disk
+            && (is_commit || priority == Priority::Checkpoint)
+            && range.end <= index_end
+            && range.end - range.start < WRITER_PIECE_SIZE
+            && self.0.bucket.prefers_large_reads()
+        {
+            true => {
+                let start = range.start / WRITER_PIECE_SIZE * WRITER_PIECE_SIZE;
+                &(start..range.end.next_multiple_of(WRITER_PIECE_SIZE).min(index_end))
+            }
+            false => range,
         };
         range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object.size)
     }

@@ -520,3 +520,38 @@ async fn failed_removal_stays_listed_and_is_repeated() {
     cache.remove_objects(cache.list_keys()).await;
     assert_eq!((cache.list_keys().len(), fixture.list_files().len()), (0, 0));
 }
+
+#[lantern_virtual_time::test]
+async fn writers_download_an_index_in_large_pieces_only_while_reads_are_scarce() {
+    const INDEX_BLOCK_COUNT: usize = 400;
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(1 << 30);
+    let count_downloaded_bytes = async |key: &str, priority, indexes: Vec<usize>| {
+        let mut object = fixture.store_object(key, 2 * INDEX_BLOCK_COUNT);
+        object.handle = object.handle.with_payload_offset(object.ranges[INDEX_BLOCK_COUNT].offset);
+        let previous = fixture.store.get_statistics();
+        for index in indexes {
+            object.assert_blocks(&cache, &[index], ReadOptions { priority, ..TRANSIENT }).await;
+        }
+        let statistics = fixture.store.get_statistics();
+        (statistics.requests.get - previous.requests.get, statistics.bytes_out - previous.bytes_out)
+    };
+    let scattered_indexes = || Vec::from_iter((0..INDEX_BLOCK_COUNT).step_by(10));
+    assert_eq!(count_downloaded_bytes("a", Priority::Blob, scattered_indexes()).await.0, 40);
+
+    let profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::STANDARD };
+    fixture.store.set_profile(FaultProfile { max_reads_per_second: 20.0, ..profile });
+    join_all((0..60).map(|_| cache.get_bucket().get_range("a", 0..1, Priority::Query))).await;
+    fixture.store.set_profile(profile);
+    for (key, priority) in [("b", Priority::Blob), ("c", Priority::Checkpoint)] {
+        let (request_count, byte_count) =
+            count_downloaded_bytes(key, priority, scattered_indexes()).await;
+        assert!(request_count <= 8 && byte_count < 5_000_000, "{request_count}, {byte_count}");
+    }
+    // Neither a query nor a commit's read of a row is followed by reads of its neighbours.
+    assert!(count_downloaded_bytes("d", Priority::Query, vec![5]).await.1 <= 32 << 10);
+    assert!(
+        count_downloaded_bytes("e", Priority::Blob, vec![INDEX_BLOCK_COUNT + 5]).await.1
+            <= 32 << 10
+    );
+}

@@ -406,3 +406,33 @@ async fn busy_threads_do_not_hide_the_queue_of_a_slow_link() {
     );
     assert!(fencing.p99_latency_ms < 500);
 }
+
+#[lantern_virtual_time::test]
+async fn lagging_tenant_gets_most_reads_of_commits_and_starves_no_neighbour() {
+    let (_store, [bucket]) = open_nodes(SLOW_LINK);
+    bucket.set_lagging_tenant(Some(TenantKey::from_name("large")));
+    let names = Vec::from_iter((0..40).map(|index| format!("small{index}")));
+    let (large, small) = tokio::join!(
+        biased;
+        run_readers(&bucket, Priority::Blob, "large", 200, PAGE_BYTES),
+        join_all(names.iter().map(|name| run_readers(&bucket, Priority::Blob, name, 2, PAGE_BYTES))),
+    );
+    let small_rate: f64 = small.iter().map(|rates| rates.reads_per_second).sum();
+    assert!(large.reads_per_second > small_rate, "{large:?}, {small_rate}");
+    assert!(small.iter().all(|rates| rates.reads_per_second > 1.0), "{small:?}");
+}
+
+#[lantern_virtual_time::test]
+async fn reads_are_scarce_only_during_and_shortly_after_an_excess() {
+    let (_store, [bucket]) = open_nodes(LIMITED_READS);
+    run_readers(&bucket, Priority::Query, "tenant", 20, PAGE_BYTES).await;
+    assert!(!bucket.are_reads_scarce());
+    let (_store, buckets) = open_nodes::<15>(LIMITED_READS);
+    join_all(
+        buckets.iter().map(|bucket| run_readers(bucket, Priority::Query, "tenant", 100, 1024)),
+    )
+    .await;
+    assert!(buckets.iter().all(Bucket::prefers_large_reads));
+    run_readers(&buckets[0], Priority::Query, "tenant", 1, 1024).await;
+    assert!(!buckets[0].are_reads_scarce());
+}
