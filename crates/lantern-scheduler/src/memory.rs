@@ -6,9 +6,8 @@
 //!   holds. So `n` busy tenants get about `1 / (n + 1)` each, and a quiet one always finds memory.
 //!   A request never waits while it holds memory, so requests cannot deadlock. One large request of
 //!   each tenant has priority and needs less to stay free, so they do not all refuse each other.
-//! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint, or several
-//!   small ones, and one merge may exceed the capacity, so the work that frees memory is never
-//!   starved. So may one more merge that a checkpoint waits for.
+//! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. Checkpoints own a share that
+//!   nothing else can take, so the work that frees memory is never starved.
 //! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
 //!   the other two.
 //!
@@ -16,36 +15,24 @@
 
 mod account;
 mod buffer;
+mod builds;
 mod memtable_budget;
 
-use std::{
-    pin::pin,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 pub use account::{MemoryAccount, Reservation};
 pub use buffer::{ReservedBuffer, attach_guard};
+pub use builds::BuildReservation;
 pub use memtable_budget::{MEMTABLE_MEMORY_FACTOR, MemtableBudget};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{InheritedClasses, TenantKey};
+use crate::TenantKey;
 
 /// Tenants' totals are in an array indexed by their keys, so they need no lock and no allocation.
 /// One node in 40 has a neighbour that shares the index of its busiest tenant.
 const TENANT_SLOT_COUNT: usize = 8192;
-
-/// A waiting build polls, so that releasing memory on the commit path has nobody to wake.
-const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// A checkpoint that does not fit takes one of these permits for each such fraction of the capacity, and
-/// at most all of them. So concurrent ones exceed the capacity by a sixteenth at most. A build mostly waits
-/// for the bucket, so with one at a time, the checkpoints of hundreds of tenants would wait for half a minute.
-const CHECKPOINT_PERMIT_COUNT: u32 = 64;
-const CHECKPOINT_PERMIT_DIVISOR: u64 = 1024;
 
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,32 +70,9 @@ struct Totals {
     bytes_by_tenant: Box<[AtomicU64]>,
     /// Whether a request of the tenant has priority.
     has_priority_by_tenant: Box<[AtomicBool]>,
-    /// The part of `bytes_by_use` that belongs to builds which did not fit.
-    overcommitted_bytes: AtomicU64,
-    checkpoint_overcommit: Arc<Semaphore>,
-    merge_overcommit: Arc<Semaphore>,
-    /// Is apart from both, so that no checkpoint waits for a merge of another tenant that it does not need.
-    awaited_merge_overcommit: Arc<Semaphore>,
+    builds: builds::BuildState,
     memtable_budget: memtable_budget::BudgetState,
     evict_entry: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
-}
-
-/// The memory of one build, released when this is dropped.
-pub struct BuildReservation {
-    _reservation: Reservation,
-    _overcommit: Option<Overcommit>,
-}
-
-struct Overcommit {
-    ledger: MemoryLedger,
-    byte_count: u64,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
-impl Drop for Overcommit {
-    fn drop(&mut self) {
-        self.ledger.0.overcommitted_bytes.fetch_sub(self.byte_count, Relaxed);
-    }
 }
 
 impl MemoryLedger {
@@ -118,10 +82,7 @@ impl MemoryLedger {
             bytes_by_use: Default::default(),
             bytes_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             has_priority_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| false.into()).collect(),
-            overcommitted_bytes: 0.into(),
-            checkpoint_overcommit: Arc::new(Semaphore::new(CHECKPOINT_PERMIT_COUNT as usize)),
-            merge_overcommit: Arc::new(Semaphore::new(1)),
-            awaited_merge_overcommit: Arc::new(Semaphore::new(1)),
+            builds: Default::default(),
             memtable_budget: Default::default(),
             evict_entry: OnceLock::new(),
         }))
@@ -136,41 +97,6 @@ impl MemoryLedger {
     /// Opens an account for one request, or for one use of a tenant's data.
     pub fn open_account(&self, tenant: TenantKey, memory_use: MemoryUse) -> MemoryAccount {
         MemoryAccount::new(self.clone(), tenant, memory_use)
-    }
-
-    /// Waits until a build may allocate `byte_count`. It must not wait for another build afterwards.
-    /// All builds together count as one tenant, so they leave memory for requests.
-    pub async fn reserve_build(&self, memory_use: MemoryUse, byte_count: u64) -> BuildReservation {
-        let mut reservation = self.open_account(TenantKey::NODE, memory_use).record_bytes(0);
-        let mut acquisition = pin!(async {
-            if memory_use == MemoryUse::Checkpoint {
-                let permit_bytes = (self.0.capacity / CHECKPOINT_PERMIT_DIVISOR).max(1);
-                let count = byte_count.div_ceil(permit_bytes).min(CHECKPOINT_PERMIT_COUNT.into());
-                return self.0.checkpoint_overcommit.clone().acquire_many_owned(count as u32).await;
-            }
-            let awaited_acquisition = async {
-                InheritedClasses::get_current().wait_for_writer().await;
-                self.0.awaited_merge_overcommit.clone().acquire_owned().await
-            };
-            tokio::select! {
-                biased;
-                permit = self.0.merge_overcommit.clone().acquire_owned() => permit,
-                permit = awaited_acquisition => permit,
-            }
-        });
-        while reservation.grow(byte_count as usize).is_err() {
-            if let Ok(permit) = tokio::time::timeout(BUILD_POLL_INTERVAL, &mut acquisition).await {
-                self.0.overcommitted_bytes.fetch_add(byte_count, Relaxed);
-                reservation.set_bytes(byte_count);
-                let overcommit =
-                    Overcommit { ledger: self.clone(), byte_count, _permit: permit.ok() };
-                return BuildReservation {
-                    _reservation: reservation,
-                    _overcommit: Some(overcommit),
-                };
-            }
-        }
-        BuildReservation { _reservation: reservation, _overcommit: None }
     }
 
     pub fn get_memtable_budget(&self) -> MemtableBudget<'_> {
@@ -197,17 +123,19 @@ impl MemoryLedger {
 
     /// Returns what stays free after `increase`, or `None` if that does not fit. Builds that did not
     /// fit take at most 7/8 of it, or else every tenant's requests would be refused. For the same
-    /// reason, confirmed data counts with at most 7/8 of the capacity.
+    /// reason, confirmed data and the share of checkpoints count with at most 7/8 of the capacity.
     fn get_free_bytes(&self, increase: u64) -> Option<u64> {
-        let overcommitted_bytes = self.0.overcommitted_bytes.load(Relaxed);
+        let builds = self.get_build_usage();
         let confirmed_uses =
             [MemoryUse::Memtable, MemoryUse::Index, MemoryUse::Schema, MemoryUse::Tenant];
         let confirmed_bytes: u64 =
             confirmed_uses.map(|memory_use| self.get_bytes(memory_use)).iter().sum();
-        let excess_bytes = confirmed_bytes.saturating_sub(self.0.capacity / 8 * 7);
-        let used_bytes = self.get_total_bytes().saturating_sub(overcommitted_bytes + excess_bytes);
+        let excess_bytes =
+            (confirmed_bytes + builds.share_bytes).saturating_sub(self.0.capacity / 8 * 7);
+        let used_bytes = (self.get_total_bytes() + builds.unused_share_bytes)
+            .saturating_sub(builds.overcommitted_bytes + excess_bytes);
         let free_bytes = self.0.capacity.checked_sub(used_bytes + increase)?;
-        Some(free_bytes.saturating_sub(overcommitted_bytes).max(free_bytes / 8))
+        Some(free_bytes.saturating_sub(builds.overcommitted_bytes).max(free_bytes / 8))
     }
 
     fn get_priority_flag(&self, tenant: TenantKey) -> &AtomicBool {

@@ -80,7 +80,10 @@ impl AccountState {
         let tenant_bytes = self.ledger.get_tenant_total(self.tenant).load(Relaxed) + increase;
         // An account's own bytes count half, so a tenant's newest requests are refused before the
         // one that has come furthest.
-        let required_free_bytes = tenant_bytes.saturating_sub(own_bytes / 2);
+        let mut required_free_bytes = tenant_bytes.saturating_sub(own_bytes / 2);
+        if self.memory_use == MemoryUse::Merge {
+            required_free_bytes += self.ledger.get_share_growth_bytes();
+        }
         let is_enough = |free_bytes| {
             free_bytes >= required_free_bytes
                 || (free_bytes >= tenant_bytes / 3 && self.acquire_priority())

@@ -75,6 +75,11 @@ impl<'a> MemtableBudget<'a> {
         used_bytes / 3 * 2 > self.state.capacity_bytes.load(Relaxed)
     }
 
+    /// Returns whether memtables take two thirds of the capacity. Timely checkpoints keep them below half.
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_free_bytes() < self.state.capacity_bytes.load(Relaxed) / 3
+    }
+
     fn is_within_share(&self, held_bytes: u64, free_bytes: u64) -> bool {
         held_bytes <= self.state.guaranteed_bytes.load(Relaxed) || held_bytes / 2 < free_bytes
     }

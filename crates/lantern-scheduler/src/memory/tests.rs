@@ -1,7 +1,10 @@
+use std::time::Duration;
+
 use futures::FutureExt;
 use lantern_api::ErrorCode;
 
 use super::*;
+use crate::{Class, SharedWork, run_in_class};
 
 fn open_request(ledger: &MemoryLedger, tenant: &str) -> MemoryAccount {
     ledger.open_account(TenantKey::from_name(tenant), MemoryUse::Request)
@@ -25,7 +28,8 @@ fn memtable_reduces_free_memory_without_blocking_its_tenant() {
     let ledger = MemoryLedger::new(1_000_000);
     let account = ledger.open_account(TenantKey::from_name("a"), MemoryUse::Memtable);
     let _memtable = account.record_bytes(600_000);
-    assert_eq!(reserve_until_refused(&ledger, "a", 1000).len(), 200);
+    // Checkpoints own another 200,000 bytes.
+    assert_eq!(reserve_until_refused(&ledger, "a", 1000).len(), 100);
 }
 
 #[test]
@@ -133,8 +137,67 @@ async fn merge_that_a_checkpoint_waits_for_runs_at_once_and_delays_no_other_chec
     };
     let _merge = reserve_build(MemoryUse::Merge).await.unwrap();
     assert!(reserve_build(MemoryUse::Merge).await.is_err());
-    let awaited_merge =
-        crate::run_in_class(crate::Class::Checkpoint, reserve_build(MemoryUse::Merge));
+    let awaited_merge = run_in_class(Class::Checkpoint, reserve_build(MemoryUse::Merge));
     let _awaited_merge = awaited_merge.await.unwrap();
     assert!(reserve_build(MemoryUse::Checkpoint).await.is_ok());
+}
+
+fn record_memtables(ledger: &MemoryLedger, byte_count: usize) -> Reservation {
+    ledger.open_account(TenantKey::NODE, MemoryUse::Memtable).record_bytes(byte_count)
+}
+
+fn start_builds(
+    ledger: &MemoryLedger,
+    memory_use: MemoryUse,
+    byte_count: u64,
+) -> Vec<BuildReservation> {
+    (0..100).map_while(|_| ledger.reserve_build(memory_use, byte_count).now_or_never()).collect()
+}
+
+#[lantern_virtual_time::test]
+async fn checkpoints_get_a_fifth_of_the_ledger_within_its_capacity_whatever_others_reserve() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let _memtables = record_memtables(&ledger, 500_000);
+    let _merges = start_builds(&ledger, MemoryUse::Merge, 10_000);
+    let tenants = (0..20).map(|index| index.to_string());
+    let _requests =
+        Vec::from_iter(tenants.map(|tenant| reserve_until_refused(&ledger, &tenant, 1000)));
+    assert_eq!(start_builds(&ledger, MemoryUse::Checkpoint, 50_000).len(), 4);
+    let _checkpoints = start_builds(&ledger, MemoryUse::Checkpoint, 50_000);
+    // Only the one merge that always runs may exceed the capacity.
+    assert!(ledger.get_total_bytes() <= 1_010_000, "{}", ledger.get_total_bytes());
+}
+
+#[lantern_virtual_time::test]
+async fn merges_leave_the_share_that_checkpoints_will_need() {
+    let ledger = MemoryLedger::new(1_000_000);
+    // Half of four fifths, and one merge that does not fit.
+    assert_eq!(start_builds(&ledger, MemoryUse::Merge, 10_000).len(), 41);
+}
+
+#[lantern_virtual_time::test]
+async fn handover_precedes_a_lagging_checkpoint_and_that_precedes_earlier_ones() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let _replies = open_request(&ledger, "a").record_bytes(1_000_000);
+    let order = parking_lot::Mutex::new(Vec::new());
+    let run_build = async |name| {
+        let _memory = ledger.reserve_build(MemoryUse::Checkpoint, 70_000).await;
+        order.lock().push(name);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    // This checkpoint starts to lag while it waits.
+    let lagging_work = SharedWork::default();
+    let donate_class = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        lagging_work.donate_class(Class::Commit)
+    };
+    let _outputs = tokio::join!(
+        biased;
+        run_build("first"),
+        run_build("second"),
+        lagging_work.attach_to(run_build("lagging")),
+        run_in_class(Class::Log, run_build("handover")),
+        donate_class,
+    );
+    assert_eq!(*order.lock(), ["first", "handover", "lagging", "second"]);
 }
