@@ -79,6 +79,13 @@ impl Snapshot {
         Some(reservation)
     }
 
+    /// Returns the runs among `part_ids`, without loading their marks.
+    pub fn select_runs(&self, part_ids: &[PartId]) -> Vec<Run> {
+        let parts = self.0.parts.iterate_metadata();
+        let parts = parts.filter(|part| part_ids.contains(&part.get_id()));
+        parts.filter_map(|part| part.get_run().cloned()).collect()
+    }
+
     /// Builds one run from what is live in the distinct parts `part_ids`. This takes CPU time in
     /// proportion to their size, so do not call it on the I/O pool.
     #[lantern_runtime::boxed_future]

@@ -179,6 +179,10 @@ impl<'a> PartMetadata<'a> {
         self.0.get_kind()
     }
 
+    pub fn get_run(self) -> Option<&'a Run> {
+        self.0.data.get_run()
+    }
+
     pub fn get_summary(self) -> &'a PartSummary {
         self.0.data.get_summary()
     }

@@ -114,7 +114,7 @@ impl Engine {
         let merge = {
             let size = MergeSize::estimate(&self.scope, view, &[part_id]);
             let pending_merge = PendingMerges::default().add_merge(&self.scope, size);
-            let _permit = pending_merge.acquire_permit().await;
+            let _permit = pending_merge.acquire_permit(Vec::new()).await;
             self.checkpointer
                 .write_run(view, vec![part_id], key, Priority::Background, None)
                 .await?

@@ -262,9 +262,10 @@ impl Maintenance {
             };
             let size = MergeSize::estimate(&self.scope, checkpoint.get_view(), &part_ids);
             let merge = self.pending_merges.add_merge(&self.scope, size);
+            let inputs = checkpoint.get_view().snapshot.select_runs(&part_ids);
             let maintenance = self.clone();
             self.scope.spawn_task(Class::Log, async move {
-                let permit = merge.acquire_permit().await;
+                let permit = merge.acquire_permit(inputs).await;
                 // The newest view saves copying the rows that died while the merge waited.
                 let mut checkpoint = maintenance.checkpointer.lock_checkpoint().await;
                 let view = checkpoint.get_view().clone();

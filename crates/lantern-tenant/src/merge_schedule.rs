@@ -17,6 +17,8 @@ pub(crate) struct MergeSchedule {
     is_closing: bool,
     /// Whether this epoch has prepared a release while it still admitted commits.
     is_release_prepared: bool,
+    /// Whether the last checkpoint was allowed to merge. If not, small merges do not wait for the next one.
+    is_merging_inline: bool,
     /// The record count with which the tenant was last found idle.
     idle_record_count: Option<u64>,
     /// The dead fractions that were measured then. Rows only die, so they stay lower bounds.
@@ -35,6 +37,7 @@ impl MergeSchedule {
             context: context.clone(),
             is_closing: false,
             is_release_prepared: false,
+            is_merging_inline: true,
             idle_record_count: None,
             dead_fractions: BTreeMap::new(),
             conditions: TenantConditions { jitter, ..Default::default() },
@@ -54,6 +57,10 @@ impl MergeSchedule {
     /// Call before selecting the merges of a checkpoint that has `record_bytes` of records.
     pub fn record_checkpoint(&mut self, record_bytes: u64) {
         self.conditions.checkpoint_record_bytes = record_bytes;
+    }
+
+    pub fn set_inline_merging(&mut self, is_allowed: bool) {
+        self.is_merging_inline = is_allowed;
     }
 
     /// Leaves the merges that are due to the next epoch.
@@ -173,6 +180,7 @@ impl MergeSchedule {
         let input_bytes: u64 = indexes.iter().map(|&index| sizes[index].get_total_bytes()).sum();
         let is_small = input_bytes < options.max_inline_merge_bytes / 2;
         let can_wait = is_small
+            && self.is_merging_inline
             && !self.is_idle(record_count)
             && options.compaction.count_tierable_runs(parts) < options.max_run_count / 2;
         (!indexes.is_empty() && !can_wait && !self.is_closing)

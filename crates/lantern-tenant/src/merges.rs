@@ -5,9 +5,13 @@ use std::{
     time::Duration,
 };
 
+use lantern_run::Run;
 use lantern_scheduler::{InheritedClasses, SharedWork, WorkerGuard};
 use lantern_snapshot::PartId;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit, watch},
+    time::{sleep, timeout},
+};
 
 use crate::{policy::RunSize, scope::TenantScope, view::View};
 
@@ -16,6 +20,10 @@ const MERGE_BYTES_PER_SECOND: f64 = 50e6;
 
 /// A merge starts at most this much later because of tails, whose downloads commits wait for.
 const TAIL_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A merge of uncached runs waits at most this long for the end of a shortage of reads, which can be permanent.
+const MAX_COLD_MERGE_DELAY: Duration = Duration::from_secs(60);
+const COLD_MERGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct MergeSize {
@@ -100,13 +108,32 @@ impl PendingMerge {
         self.size.is_short.then(|| self.merges.0.borrow().short_merges.add_worker())
     }
 
-    /// Waits until the merge may run. One that a checkpoint waits for needs no permit, since the merges
-    /// of other tenants may hold all of them for long.
-    pub async fn acquire_permit(&self) -> (Option<SemaphorePermit<'_>>, Option<WorkerGuard>) {
-        let (worker, downloads) = (self.add_worker(), &self.scope.get_context().tail_downloads);
+    /// Waits until the merge of `inputs` may run. One that a checkpoint waits for needs no permit, since the
+    /// merges of other tenants may hold all of them for long.
+    ///
+    /// While reads are scarce, a merge of uncached runs would take reads from checkpoints, and keep its permit
+    /// and its memory from the merges of new runs, which read nothing. So it lets those pass.
+    pub async fn acquire_permit(
+        &self,
+        inputs: Vec<Run>,
+    ) -> (Option<SemaphorePermit<'_>>, Option<WorkerGuard>) {
+        let (worker, context) = (self.add_worker(), self.scope.get_context());
+        let deferral_end_time = self.scope.get_runtime().now() + MAX_COLD_MERGE_DELAY;
+        let is_deferred = || {
+            context.store.cache.get_bucket().are_reads_scarce()
+                && self.scope.get_runtime().now() < deferral_end_time
+                && !inputs.iter().all(Run::is_index_cached)
+        };
         let acquisition = async {
-            let _ = tokio::time::timeout(TAIL_DOWNLOAD_TIMEOUT, downloads.closed()).await;
-            self.size.get_permits(&self.scope).acquire().await.ok()
+            let _ = timeout(TAIL_DOWNLOAD_TIMEOUT, context.tail_downloads.closed()).await;
+            loop {
+                let permit = self.size.get_permits(&self.scope).acquire().await.ok();
+                if !is_deferred() {
+                    return permit;
+                }
+                drop(permit);
+                sleep(COLD_MERGE_POLL_INTERVAL).await;
+            }
         };
         tokio::select! {
             biased;

@@ -121,7 +121,9 @@ impl Checkpointer {
         checkpoint: &mut Checkpoint,
         kind: FlushKind,
     ) -> Result<()> {
+        let apply_start_time = self.scope.get_runtime().now();
         let (_memtable_guard, view) = self.replica.lock_memtable().await?;
+        let apply_time = self.scope.get_runtime().now().saturating_sub(apply_start_time);
         let (parts, options) = (view.snapshot.get_part_statistics(), self.scope.get_options());
         let is_new = |part: &&PartStatistics| part.kind != PartKind::Stored && !part.is_reserved;
         let memory_parts = Vec::from_iter(parts.iter().filter(is_new));
@@ -141,6 +143,14 @@ impl Checkpointer {
                 group.extend(&merged_runs);
             }
         }
+        tracing::debug!(
+            tenant = %self.log.get_tenant(),
+            apply_ms = apply_time.as_millis() as u64,
+            byte_count,
+            build_count = groups.len(),
+            merged_run_count = merged_runs.len(),
+            "starting the builds of a checkpoint"
+        );
         let _reservation = view.reserve_parts(&groups.concat())?;
         let (builds, keys) = self.build_runs(checkpoint, &view, groups);
         let _outputs = self.scope.get_objects().hold_objects(keys);
@@ -171,10 +181,17 @@ impl Checkpointer {
         if !self.scope.get_context().tail_downloads.is_closed() {
             return Vec::new();
         }
-        let max_bytes = (self.scope.get_options().max_inline_merge_bytes)
+        let options = self.scope.get_options();
+        let max_bytes = (options.max_inline_merge_bytes)
             .min(self.scope.get_tail_share().get_max_inline_merge_bytes());
         let (schedule, record_count) =
             (checkpoint.get_schedule(), self.head.lock_state().get_record_count());
+        let omits_merges = self.would_merge_delay_commits()
+            && options.compaction.count_tierable_runs(parts) < options.max_run_count / 2;
+        schedule.set_inline_merging(!omits_merges);
+        if omits_merges {
+            return Vec::new();
+        }
         if kind != FlushKind::Release {
             return schedule.select_inline_runs(parts, record_count, max_bytes);
         }
@@ -182,6 +199,15 @@ impl Checkpointer {
         let part_ids = schedule.select_inline_runs(parts, record_count, max_bytes);
         schedule.resume_merges();
         part_ids
+    }
+
+    /// A merge makes a checkpoint several times as long, or far longer if it has to wait for reads. The
+    /// memtable grows meanwhile, so the lag that it causes would make the next checkpoint lag too.
+    fn would_merge_delay_commits(&self) -> bool {
+        let context = self.scope.get_context();
+        self.is_checkpoint_lagging()
+            || context.get_ledger().get_memtable_budget().is_nearly_full()
+            || context.store.cache.get_bucket().are_reads_scarce()
     }
 
     /// Awaits the builds of the oldest pending flush, and makes its view with their runs the checkpoint.
