@@ -44,6 +44,12 @@ impl ApiError {
         Self::new(ErrorCode::Overloaded, message).with_detail("gate", Gate::NAMES[gate as usize])
     }
 
+    /// Adds the key `retry_after`, which is also the value of the header `Retry-After`.
+    #[must_use]
+    pub fn with_retry_after(self, seconds: u64) -> Self {
+        self.with_detail("retry_after", seconds)
+    }
+
     /// Returns the index of its `gate` in [`Gate::NAMES`].
     pub fn find_gate_index(&self) -> Option<usize> {
         let gate = self.details.get("gate")?;

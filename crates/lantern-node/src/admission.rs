@@ -129,12 +129,12 @@ impl Admission {
                 || budget.check_share(byte_count, free_bytes).is_err()
         };
         if exceeds_limit(2 * held_bytes) {
-            self.pressure_reports.record_lag();
+            let key = TenantKey::from_name(tenant.get_log().get_tenant().as_str());
+            self.pressure_reports.record_lag(key, held_bytes);
             tenant.prioritize_checkpoint();
             // A bulk load always fills the memtable, and its large commits wait for space.
             if body_bytes <= MAX_INLINE_BODY_BYTES && exceeds_limit(held_bytes / 9 * 10) {
-                let name = tenant.get_log().get_tenant();
-                self.pressure_reports.record_risk(TenantKey::from_name(name.as_str()));
+                self.pressure_reports.record_risk(key);
             }
         }
         // The tenant decides whether a large commit waits for space instead.
@@ -150,12 +150,15 @@ impl Admission {
     pub fn admit_headers(
         &self,
         account: &MemoryAccount,
+        tenant: &TenantName,
         operation: &TenantOperation,
         body_bytes: usize,
     ) -> Result<Reservation, ApiError> {
+        let create_context =
+            || WorkContext::new(Class::Commit, TenantKey::from_name(tenant.as_str()));
         if *operation == TenantOperation::Commit
-            && let Some((size, tenant)) = self.find_task_size(body_bytes).zip(account.get_tenant())
-            && !self.cpu.admit_task(WorkContext::new(Class::Commit, tenant), size)
+            && let Some(size) = self.find_task_size(body_bytes)
+            && !self.cpu.admit_task(create_context(), size)
         {
             return Err(Class::Commit.report_exceeded_share(Gate::Cpu));
         }
@@ -285,13 +288,35 @@ impl Admission {
         self.get_ledger().open_account(TenantKey::from_name(tenant.as_str()), MemoryUse::Request)
     }
 
-    /// Opens the account to attach to a request, and reserves its body in it.
+    /// Like [`Self::open_request_account`], but a tenant's commits have a share of their own. Its queries
+    /// fill theirs whenever they wait for reads, which must not refuse its commits.
+    pub fn open_operation_account(
+        &self,
+        tenant: &TenantName,
+        operation: &TenantOperation,
+    ) -> MemoryAccount {
+        let hash = u64::from(TenantKey::from_name(tenant.as_str()));
+        let key = TenantKey::from(if *operation == TenantOperation::Commit { !hash } else { hash });
+        self.get_ledger().open_account(key, MemoryUse::Request)
+    }
+
+    /// Opens the account to attach to a read, and reserves its body in it.
     pub fn reserve_request(
         &self,
         tenant: &TenantName,
         body_bytes: usize,
     ) -> Result<MemoryAccount, ApiError> {
-        let account = self.open_request_account(tenant);
+        self.reserve_operation(tenant, &TenantOperation::Query, body_bytes)
+    }
+
+    /// Like [`Self::reserve_request`], for any `operation`.
+    pub fn reserve_operation(
+        &self,
+        tenant: &TenantName,
+        operation: &TenantOperation,
+        body_bytes: usize,
+    ) -> Result<MemoryAccount, ApiError> {
+        let account = self.open_operation_account(tenant, operation);
         let byte_count = body_bytes + REQUEST_OVERHEAD_BYTES;
         (account.reserve_bytes(byte_count))
             .inspect_err(|error| self.context.counters.record_refusal(error))?

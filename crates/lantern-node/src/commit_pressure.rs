@@ -3,7 +3,7 @@
 //! | A tenant's records without a checkpoint | Is short | What yields |
 //! |---|---|---|
 //! | Over half of its limit: it *lags* | CPU time | Other classes, on three quarters of the cores |
-//! | | Reads of the bucket | All reads of queries, warming and merges |
+//! | | Reads of the bucket | All reads of queries, warming and merges, and most of other tenants' applies |
 //! | Over nine tenths: its commits are *at risk* | CPU time | Queries beyond a quarter of the CPU time. Warming and merges pause |
 //! | | The link | The uploads of merges |
 //!
@@ -31,17 +31,25 @@ const SHORTAGE_SAMPLE_COUNT: u32 = 10;
 const BACKGROUND_CLASSES: &[Class] = &[Class::Warming, Class::Merge];
 const OPTIONAL_CLASSES: &[Class] = &[Class::Query, Class::Warming, Class::Merge];
 
+/// A tenant whose checkpoints lag. The derived order is by size.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Lag {
+    memtable_bytes: u64,
+    tenant: TenantKey,
+}
+
 /// What the commits since the latest sample have found.
 #[derive(Default)]
 pub(crate) struct PressureReports {
-    has_lag: AtomicBool,
+    largest_lag: Mutex<Option<Lag>>,
     has_risk: AtomicBool,
     dominant_tenant: Mutex<Option<TenantKey>>,
 }
 
 impl PressureReports {
-    pub fn record_lag(&self) {
-        self.has_lag.store(true, Relaxed);
+    pub fn record_lag(&self, tenant: TenantKey, memtable_bytes: u64) {
+        let mut lag = self.largest_lag.lock();
+        *lag = lag.max(Some(Lag { memtable_bytes, tenant }));
     }
 
     pub fn record_risk(&self, tenant: TenantKey) {
@@ -59,6 +67,8 @@ impl PressureReports {
 #[derive(Default)]
 pub(crate) struct CommitPressure {
     lag_end_time: Duration,
+    /// Of the latest sample with a lag.
+    lagging_tenant: Option<TenantKey>,
     risk_end_time: Duration,
     /// The fraction of the recent samples in which CPU time was short.
     cpu_shortage: MovingAverage,
@@ -67,7 +77,8 @@ pub(crate) struct CommitPressure {
 impl CommitPressure {
     /// `is_short_of_cpu` says whether commits or checkpoints wait for a core or an I/O thread at `now`.
     pub fn add_sample(&mut self, reports: &PressureReports, is_short_of_cpu: bool, now: Duration) {
-        if reports.has_lag.swap(false, Relaxed) {
+        if let Some(lag) = reports.largest_lag.lock().take() {
+            self.lagging_tenant = Some(lag.tenant);
             self.lag_end_time = now + LAG_HOLD_TIME;
         }
         if reports.has_risk.swap(false, Relaxed) {
@@ -96,6 +107,7 @@ impl CommitPressure {
             (false, true) => CheckpointPriority::Urgent,
             (false, false) => CheckpointPriority::Fair,
         });
+        bucket.set_lagging_tenant(self.lagging_tenant.filter(|_| self.has_lag(now)));
         // A transfer takes time on the I/O threads, which precede the checkpoints.
         let lacks_reads = self.has_lag(now) && bucket.are_urgent_reads_throttled();
         let cpu_classes = if needs_all_cores { BACKGROUND_CLASSES } else { &[] };

@@ -38,6 +38,7 @@ mod options;
 mod ownership;
 mod placement;
 mod readers;
+mod refusal_backlog;
 mod replica_server;
 mod request;
 mod router;

@@ -35,7 +35,8 @@ impl Connector {
             (self.node.clone(), NodeRequest { trace_id: self.trace_id, ..request });
         let clock_samples = self.clock_samples.clone();
         async move {
-            let account = node.reserve_request(&request.tenant, request.body.len());
+            let account =
+                node.reserve_request(&request.tenant, &request.operation, request.body.len());
             let account = match request.operation {
                 // A release frees memory, so a tenant that has used up its share needs it most.
                 TenantOperation::ReleaseSnapshot { .. } => account.unwrap_or_default(),

@@ -144,8 +144,12 @@ impl Node {
     }
 
     /// Opens an empty account, such as for a body that is arriving or a reply that is being sent.
-    pub fn open_request_account(&self, tenant: &TenantName) -> MemoryAccount {
-        self.0.admission.open_request_account(tenant)
+    pub fn open_request_account(
+        &self,
+        tenant: &TenantName,
+        operation: &TenantOperation,
+    ) -> MemoryAccount {
+        self.0.admission.open_operation_account(tenant, operation)
     }
 
     /// Refuses an excess request before its body of at least `body_bytes` is read. The result covers
@@ -153,10 +157,11 @@ impl Node {
     pub fn admit_headers(
         &self,
         account: &MemoryAccount,
+        tenant: &TenantName,
         operation: &TenantOperation,
         body_bytes: usize,
     ) -> Result<Reservation, ApiError> {
-        (self.0.admission.admit_headers(account, operation, body_bytes))
+        (self.0.admission.admit_headers(account, tenant, operation, body_bytes))
             .inspect_err(|error| self.0.context.counters.record_refusal(error))
     }
 
@@ -164,9 +169,10 @@ impl Node {
     pub fn reserve_request(
         &self,
         tenant: &TenantName,
+        operation: &TenantOperation,
         body_bytes: usize,
     ) -> Result<MemoryAccount, ApiError> {
-        self.0.admission.reserve_request(tenant, body_bytes)
+        self.0.admission.reserve_operation(tenant, operation, body_bytes)
     }
 
     /// Calls `process` with the `text` of a query or of its reply, on a node that only passes it on. Like

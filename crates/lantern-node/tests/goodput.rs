@@ -38,8 +38,9 @@ fn offer_commit(node: &Node, runtime: &Runtime, fields: &Value) -> Task<u16> {
     let operations = [json!({"op": "upsert", "id": "row", "fields": fields})];
     let commit = json!({"request_id": runtime.random_u64().to_string(), "operations": operations});
     let (node, request) = (node.clone(), create_request(TenantOperation::Commit, &commit));
-    let account = node.open_request_account(&request.tenant);
-    let admission = node.admit_headers(&account, &request.operation, request.body.len());
+    let account = node.open_request_account(&request.tenant, &request.operation);
+    let admission =
+        node.admit_headers(&account, &request.tenant, &request.operation, request.body.len());
     runtime.spawn(async move {
         match admission {
             Ok(_reservation) => account.attach_to(node.handle_request(request)).await.status,

@@ -127,8 +127,8 @@ impl Batch {
         let (node, operation) = (&self.state.node, TenantOperation::Commit);
         let (mut conditions, tenant) = (target.create_conditions()?, target.tenant);
         conditions.parent_span_id = self.span_id;
-        let account = node.reserve_request(&tenant, body.len())?;
-        node.admit_headers(&account, &operation, body.len())?;
+        let account = node.reserve_request(&tenant, &operation, body.len())?;
+        node.admit_headers(&account, &tenant, &operation, body.len())?;
         let trace_id = self.trace_id;
         let request = NodeRequest { tenant: tenant.clone(), operation, body, conditions, trace_id };
         let reply = account.attach_to(node.handle_request_since(request, self.arrival_time)).await;

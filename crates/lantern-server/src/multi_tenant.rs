@@ -51,7 +51,11 @@ pub(crate) async fn search_tenants(
         Ok((authorize_search(&claims, &body)?, reservation))
     };
     let (search, _reservation) = state.node.process_query_text(&token_account, body, parse).await?;
-    let execution_account = state.node.reserve_request(&search.request.tenants[0].name, 0)?;
+    let execution_account = state.node.reserve_request(
+        &search.request.tenants[0].name,
+        &lantern_api::TenantOperation::Query,
+        0,
+    )?;
     let search = state.node.search_tenants(search, clock_echoes, trace_id);
     let (body, clock_samples) = execution_account.attach_to(search).await?;
     let mut response = create_response(JSON_CONTENT_TYPE, Body::empty());

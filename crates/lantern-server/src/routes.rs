@@ -200,9 +200,10 @@ async fn execute_route(
             let operation = (route.create_operation)(&parameter)?;
             let mut conditions = parse_conditions(request)?;
             conditions.parent_span_id = find_sampled_span_id(request);
-            let account = state.node.open_request_account(&tenant);
+            let account = state.node.open_request_account(&tenant, &operation);
             let body_bytes = body.size_hint().lower() as usize;
-            let reservation = state.node.admit_headers(&account, &operation, body_bytes)?;
+            let reservation =
+                state.node.admit_headers(&account, &tenant, &operation, body_bytes)?;
             let start_time = Instant::now();
             let is_restricted =
                 operation == TenantOperation::Query && !claims.scopes.contains(&Scope::Read);
@@ -216,7 +217,7 @@ async fn execute_route(
                 authenticate(state, request)?;
             }
             let is_long_poll = operation == TenantOperation::GetChanges;
-            let execution_account = state.node.reserve_request(&tenant, body.len())?;
+            let execution_account = state.node.reserve_request(&tenant, &operation, body.len())?;
             if operation == TenantOperation::PutSettings {
                 authorize_settings(&claims, &body)?;
             }

@@ -397,12 +397,15 @@ impl SimulatedCluster {
         let arrival_time = instance.process.get_runtime().read_timestamp();
         let task = instance.process.get_runtime().spawn(async move {
             let node = instance.wait_for_node().await;
-            sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
-                Ok(account) => {
-                    account.attach_to(node.handle_request_since(request, arrival_time)).await
-                }
-                Err(error) => error.into(),
-            })
+            sender.send(
+                match node.reserve_request(&request.tenant, &request.operation, request.body.len())
+                {
+                    Ok(account) => {
+                        account.attach_to(node.handle_request_since(request, arrival_time)).await
+                    }
+                    Err(error) => error.into(),
+                },
+            )
         });
         let Ok(Ok(reply)) = timeout(client_timeout, receiver).await else {
             if self.recorder.draw_flag(0.5) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, CommitRequest, ErrorCode, Outcome, TenantOperation, Validate, check_request_id,
+    ApiError, CommitRequest, ErrorCode, Gate, Outcome, TenantOperation, Validate, check_request_id,
 };
 use lantern_scheduler::{Class, MemoryAccount, Reservation};
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
@@ -44,8 +44,8 @@ impl Validate for CommitId {
 }
 
 impl Executor {
-    /// Sequences `request` if it is a blind write that has nothing to wait for. After `None`, it has had
-    /// no effect.
+    /// Sequences `request` if it is a blind write that has nothing to wait for, or refuses a small commit
+    /// without reading it. After `None`, it has had no effect.
     pub(super) fn sequence_directly(
         &self,
         open: &OpenTenant,
@@ -57,10 +57,12 @@ impl Executor {
             && self.admission.find_task_size(body_bytes).is_none()
             && expected_incarnation.is_none_or(|value| value == tenant.get_log().get_incarnation())
             && self.context.cluster.holds_lease()
-            && tenant.has_tail_space(body_bytes)
-            && self.admission.check_log_space(tenant, body_bytes).is_ok();
+            && tenant.has_tail_space(body_bytes);
         if !is_direct {
             return None;
+        }
+        if let Err(error) = self.admission.check_log_space(tenant, body_bytes) {
+            return Some(Err(error));
         }
         let reservation = MemoryAccount::get_current().reserve_bytes(2 * body_bytes).ok()?;
         let result = tenant.sequence_blind_write(&request.body, get_drop_generation(request))?;
@@ -100,6 +102,16 @@ impl Executor {
         self.context.counters.commits.increment();
         open.activity.lock().acknowledged_commit_count += 1;
         encode_response(&response)
+    }
+
+    /// Gives a commit that has been refused for lack of space the delay for its retry.
+    pub(super) fn add_retry_delay(&self, open: &OpenTenant, error: ApiError) -> ApiError {
+        if error.find_gate_index() != Some(Gate::Checkpoints as usize) {
+            return error;
+        }
+        let now = self.context.runtime.now();
+        let commits_per_second = open.activity.lock().get_load(now);
+        error.with_retry_after(open.refusal_backlog.lock().add_refusal(commits_per_second, now))
     }
 
     async fn sequence_commit(&self, tenant: &Tenant, request: &NodeRequest) -> SequencingResult {

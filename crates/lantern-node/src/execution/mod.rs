@@ -119,7 +119,7 @@ impl Executor {
             }
             Err(TenantError::Api(error)) => {
                 self.record_error(request, &error);
-                error.into()
+                self.add_retry_delay(open, error).into()
             }
         };
         Some(AttemptResult::Reply(NodeReply {

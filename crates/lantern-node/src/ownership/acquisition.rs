@@ -397,6 +397,7 @@ impl Ownership {
             tenant,
             open_time,
             query_cancellation: Default::default(),
+            refusal_backlog: Default::default(),
             use_tracker: Default::default(),
             manifest_read_count: Default::default(),
             last_manifest_check: Default::default(),

@@ -23,6 +23,7 @@ use super::{
     permit_queue::Permit,
     use_state::{RunningRequest, SuspendedRequest, UseState, UseTracker},
 };
+use crate::refusal_backlog::RefusalBacklog;
 
 /// A tenant that this node serves.
 pub(crate) struct OpenTenant {
@@ -32,6 +33,7 @@ pub(crate) struct OpenTenant {
     /// Sends the unanswered queries of a tenant that is being released on to its next owner.
     pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,
+    pub refusal_backlog: Mutex<RefusalBacklog>,
     pub(super) use_tracker: UseTracker,
     /// The reads of [`super::Ownership::verify_manifest`] that have started, and the last one's index and result.
     pub(super) manifest_read_count: AtomicU64,

@@ -12,6 +12,7 @@ mod deadlines;
 mod detached;
 mod fencing;
 mod forwarding;
+mod owner_refusals;
 mod pauses;
 mod released_tenants;
 mod routing;
@@ -22,7 +23,10 @@ use std::sync::{Arc, Weak};
 use lantern_api::{ApiError, Epoch, ErrorCode};
 use lantern_runtime::Pool;
 
-use self::{deadlines::Arrival, detached::DetachedAttempts, pauses::PauseCounter};
+use self::{
+    deadlines::Arrival, detached::DetachedAttempts, owner_refusals::OwnerRefusals,
+    pauses::PauseCounter,
+};
 use crate::{
     NodeRequest,
     admission::Admission,
@@ -44,6 +48,7 @@ pub(crate) struct Router {
     deposition_checks: BoundedMap<fencing::DepositionCheck>,
     pauses: Arc<PauseCounter>,
     detached_attempts: DetachedAttempts,
+    owner_refusals: OwnerRefusals,
     /// This router, for the tasks that it starts.
     handle: Weak<Self>,
 }
@@ -66,6 +71,7 @@ impl Router {
             deposition_checks: BoundedMap::default(),
             pauses,
             detached_attempts: DetachedAttempts::default(),
+            owner_refusals: OwnerRefusals::default(),
             handle: handle.clone(),
         })
     }

@@ -8,7 +8,7 @@ use lantern_cluster::{ClusterView, Health, MemberView, NodeId, Peer};
 use lantern_scheduler::TenantKey;
 use tokio::time::timeout;
 
-use super::{Router, deadlines::Arrival};
+use super::{Router, deadlines::Arrival, owner_refusals::is_small_commit};
 use crate::{
     NodeReply, NodeRequest,
     errors::{EXPIRED_WRITE_REASON, create_unavailable_error},
@@ -44,6 +44,14 @@ impl Router {
                 Some(AttemptResult::Reply(reply)) => return reply,
                 attempt => first_attempt = attempt,
             }
+        }
+        if first_attempt.is_none()
+            && is_small_commit(&request)
+            && let Some((reply, gate)) =
+                self.owner_refusals.find_refusal(&request.tenant, arrival.read_time)
+        {
+            self.context.counters.refusals[gate as usize].increment();
+            return reply;
         }
         let incarnation = incarnation.or_else(|| self.find_incarnation(&request.tenant));
         let fence = create_fence(&request, incarnation);
@@ -188,6 +196,11 @@ impl Router {
                 && owner.as_ref() != Some(target)
             {
                 self.ownership.set_route(&request.tenant, target);
+            }
+            if let AttemptResult::Reply(reply) = &result
+                && is_small_commit(&request)
+            {
+                self.owner_refusals.record_reply(&request.tenant, reply, arrival.read_time);
             }
             attempt = Some(result);
         };

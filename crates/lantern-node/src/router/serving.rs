@@ -54,7 +54,8 @@ impl Router {
         }
         let write_deadline = self.compute_forwarded_deadline(&request, routing, arrival);
         let routing = routing.with_write_deadline(write_deadline);
-        let result = match self.admission.reserve_request(&request.tenant, request.body.len()) {
+        let NodeRequest { tenant, operation, body, .. } = &request;
+        let result = match self.admission.reserve_operation(tenant, operation, body.len()) {
             Ok(account) => {
                 // The sender has fenced a commit already.
                 match self.refuse_late_copy(&request, None, arrival) {

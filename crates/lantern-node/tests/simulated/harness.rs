@@ -276,12 +276,15 @@ impl TestCluster {
         let TestNode { node, process, .. } = self.get_node(index);
         let (sender, receiver) = oneshot::channel();
         let _task = process.get_runtime().spawn(async move {
-            sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
-                Ok(account) => {
-                    account.attach_to(node.handle_request_since(request, arrival_time)).await
-                }
-                Err(error) => error.into(),
-            })
+            sender.send(
+                match node.reserve_request(&request.tenant, &request.operation, request.body.len())
+                {
+                    Ok(account) => {
+                        account.attach_to(node.handle_request_since(request, arrival_time)).await
+                    }
+                    Err(error) => error.into(),
+                },
+            )
         });
         let reply = receiver.await.ok()?;
         Some(Reply {

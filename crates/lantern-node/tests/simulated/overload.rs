@@ -1,7 +1,9 @@
 //! One tenant wants more CPU time than its node has. Each poll takes 1 ms on one of two cores.
 
 mod checkpoint_lag;
+mod refusals;
 mod relief;
+mod scarce_reads;
 mod stalled_reads;
 mod surge;
 
