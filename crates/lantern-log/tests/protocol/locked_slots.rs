@@ -10,7 +10,8 @@ use crate::{gate::Stage, harness::*};
 
 /// The slot has an acknowledged record, and the lock is that of its hedge. No protocol can pass it
 /// (journal/keys-that-do-not-answer.md), so the takeover must only follow the end of the lock.
-/// After 30 s the read itself would time out, and only a node repeats the takeover then.
+/// After 30 s the read itself would time out, and only a node repeats the takeover then; see
+/// `takeover_follows_the_end_of_a_lock_that_outlasts_its_reads`.
 #[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: the takeover has waited for a lock of 20s")]
 async fn locked_slot_blocks_no_takeover() {

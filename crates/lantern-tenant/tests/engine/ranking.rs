@@ -251,7 +251,6 @@ async fn runs_rank_rare_and_common_terms_like_rows_in_memory() {
 async fn pages_of_an_approximate_search_return_each_row_once() {
     let random = &mut StdRng::seed_from_u64(2);
     let owner = create_collection(random, 9000).await;
-    let boost = json!({"field": "paper", "origin": 0, "half_life": 400});
     let mut searches = generate_searches(random);
     for attempt_count in 0.. {
         assert!(attempt_count < 200, "no hybrid search has differed from the exact one");
@@ -264,6 +263,26 @@ async fn pages_of_an_approximate_search_return_each_row_once() {
         }
         searches = generate_searches(random);
     }
+    check_pages(&owner, searches, 9000).await;
+
+    // A run of this size has one list, so a code describes the vector itself.
+    let owner = create_collection(random, 8000).await;
+    let [row_vector, query_vector] = create_misjudged_vectors();
+    owner.commit(json!([upsert("07999", json!({"v": row_vector, "paper": 0}))])).await;
+    owner.tenant.compact().await.unwrap();
+    let mut searches = generate_searches(random);
+    searches.iter_mut().for_each(|search| search["vector"]["value"] = json!(query_vector));
+    let mut exact_search = searches[0].clone();
+    exact_search["vector"]["exact"] = true.into();
+    assert_eq!(find_scores(&owner, &exact_search, 1).await[0].0, "07999");
+    let rows = find_scores(&owner, &searches[0], 40).await;
+    assert!(rows.iter().all(|row| row.0 != "07999"), "the vector search has missed no row");
+    check_pages(&owner, searches, 8000).await;
+}
+
+/// Expects each of the `row_count` rows once in the pages of each search, with and without a boost.
+async fn check_pages(owner: &Owner, searches: [Value; 2], row_count: usize) {
+    let boost = json!({"field": "paper", "origin": 0, "half_life": 400});
     for (mut search, boost) in searches
         .into_iter()
         .flat_map(|search| [(search.clone(), json!(null)), (search, boost.clone())])
@@ -272,15 +291,48 @@ async fn pages_of_an_approximate_search_return_each_row_once() {
         let mut ids = Vec::new();
         for limit in [10, 10, 25, 100, 2000, 6000, 800, 50, 100] {
             search["offset"] = ids.len().into();
-            ids.extend(find_scores(&owner, &search, limit).await.into_iter().map(|row| row.0));
+            ids.extend(find_scores(owner, &search, limit).await.into_iter().map(|row| row.0));
         }
         ids.sort_unstable();
         assert!(
-            ids.into_iter().eq((0..9000).map(|index| format!("{index:05}"))),
+            ids.into_iter().eq((0..row_count).map(|index| format!("{index:05}"))),
             "{}",
             search["text"]
         );
     }
+}
+
+/// Applies the rotation of the storage format.
+fn rotate_vector(mut values: Vec<f32>) -> Vec<f32> {
+    let advance_state = |state: &u64| {
+        Some(state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407))
+    };
+    for round in 0..3 {
+        let states = std::iter::successors(Some(1), advance_state).skip(1 + 64 * round);
+        for (value, state) in values.iter_mut().zip(states) {
+            *value *= if state >> 63 == 0 { 1.0 } else { -1.0 };
+        }
+        for _ in 0..DIMENSION_COUNT.next_power_of_two().ilog2() {
+            let sums = values.chunks(2).map(|pair| pair[0] + pair[1]);
+            values = sums.chain(values.chunks(2).map(|pair| pair[0] - pair[1])).collect();
+        }
+    }
+    values
+}
+
+/// Returns the vectors of a row and of a query that are near each other, although the signs of the
+/// rotated row, which are its coarse code, point away from the query.
+fn create_misjudged_vectors() -> [Vec<f32>; 2] {
+    let create_vector = |first_value: f32, other_value: f32| {
+        Vec::from_iter((0..DIMENSION_COUNT).map(|dimension| {
+            let mut axis = vec![0.0; DIMENSION_COUNT];
+            axis[dimension] = 1.0;
+            let rotated_axis = rotate_vector(axis);
+            let (first, others) = rotated_axis.split_at(DIMENSION_COUNT / 4);
+            first_value * first.iter().sum::<f32>() + other_value * others.iter().sum::<f32>()
+        }))
+    };
+    [create_vector(10.0, 1.0), create_vector(1.5, -1.0)]
 }
 
 #[lantern_virtual_time::test]

@@ -4,6 +4,7 @@ use std::{cell::RefCell, time::Duration};
 
 use futures::future::join_all;
 use lantern_api::TenantOperation::Describe;
+use lantern_bucket::simulated::ShardSet;
 use lantern_node::Layout;
 use lantern_virtual_time::run_with_seed;
 use tokio::time::Instant;
@@ -40,6 +41,34 @@ async fn unreadable_end_records_or_member_list_delay_no_commit_by_10_seconds() {
             );
         }
     }
+}
+
+/// MinIO locks the key of an unfinished PUT for 31 s by default, which outlasts the timeout of a read.
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: the takeover has waited for a lock of 31s")]
+async fn takeover_follows_the_end_of_a_lock_that_outlasts_its_reads() {
+    let lock_duration = Duration::from_secs(31);
+    let cluster = TestCluster::start(3, create_options(Layout::Dedicated)).await;
+    let owner = cluster.create_tenant(0, "lab").await;
+    assert_eq!(cluster.commit_row(owner, "lab", "first").await.status, 200);
+    let key = cluster.store.inspect_keys("streams/").pop().unwrap();
+    cluster.kill_node(owner);
+    let (successor, start_time) = ((owner + 1) % 3, Instant::now());
+    let commit_row = async {
+        while cluster.commit_row(successor, "lab", "second").await.status != 200 {
+            assert!(start_time.elapsed() < 2 * lock_duration, "the tenant stays unavailable");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        start_time.elapsed()
+    };
+    let lock = cluster.stall_shards(ShardSet::from_key(&key).iterate_indexes(), lock_duration);
+    let (_, outage) = tokio::join!(lock, commit_row);
+    assert_eq!(cluster.call_operation(successor, "lab", Describe).await.body["row_count"], 2);
+    assert!(outage < lock_duration + Duration::from_secs(2), "{outage:?}");
+    assert!(
+        outage < MAX_OUTAGE,
+        "known issue: the takeover has waited for a lock of {lock_duration:?}"
+    );
 }
 
 /// Kills an owner after 160 commits, of which many share segments. The segment at
