@@ -130,9 +130,7 @@ async fn downloads_and_moves_end_after_a_takeover_without_standbys() {
 
 #[lantern_virtual_time::test]
 async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold() {
-    const WARM: u8 = 0;
-    const INCOMPLETE: u8 = 3;
-    for (cache_limit, expected_readiness) in [(3 << 20, INCOMPLETE), (20 << 20, WARM)] {
+    for (cache_limit, expected_readiness) in [(3 << 20, "Incomplete"), (20 << 20, "Warm")] {
         let (mut cluster, _directory) = start_cluster(1, 100 << 20).await;
         cluster.options.cache_limit = cache_limit;
         cluster.start_nodes([1]).await;
@@ -140,14 +138,20 @@ async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold()
         let state = lantern_log::format::decode_manifest(&"tenant0".parse().unwrap(), &manifest)
             .unwrap()
             .checkpoint_state;
-        // The variant `PrepareMove` of version 4, with `tenant`, `has_queries` and `max_wait`.
-        let header = (1u8, "tenant0", true, Duration::from_secs(30));
-        let envelope = Envelope { version: 4, channel: Channel::Node };
+        let fields =
+            json!({"tenant": "tenant0", "has_queries": true, "max_wait": Duration::from_secs(30)});
+        let header = json!({"PrepareMove": fields});
+        let envelope = Envelope { version: 5, channel: Channel::Node };
         let TestNode { node, process, .. } = cluster.get_node(1);
         let message = envelope.encode_message(&header, &state);
         let reply =
             process.get_runtime().spawn(async move { node.handle_peer_message(message).await });
-        assert_eq!(envelope.decode_message::<u8>(&reply.await).unwrap().0, expected_readiness);
+        let (readiness, _) = envelope.decode_message::<serde_json::Value>(&reply.await).unwrap();
+        // A variant with fields is a map from its name.
+        assert!(
+            readiness == expected_readiness || readiness.get(expected_readiness).is_some(),
+            "{readiness}"
+        );
     }
 }
 
