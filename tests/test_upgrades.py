@@ -298,6 +298,22 @@ def test_backup_of_write_version_6_is_restored_only_at_that_version(deployment: 
     assert list_query_rows(deployment.start_node()) == list_query_rows(node)
 
 
+def test_previous_release_reports_no_damage_at_write_version_6(deployment: Deployment) -> None:
+    node, route = deployment.start_node(), f"tenants/{TENANTS[0]}"
+    node.call_route("PUT", route, SCHEMA)
+    node.call_route("PUT", f"{route}/settings", {"retention_seconds": 3600})
+    for index in range(3):
+        node.call_route("PUT", route, {"text": {f"title{index}": {}}})
+        commit_rows(node, f"row-{index}" * 20, TENANTS[:1])
+        node.call_route("POST", f"{route}/checkpoint", {})
+    node.call_route("PUT", route, {"text": {"last": {}}})
+    node.stop_process(signal.SIGKILL)
+    deployment.run_command(None, "verify", deployment.bucket_flags[0]).check_returncode()
+    report = deployment.run_command(PREVIOUS_RELEASE, "verify", deployment.bucket_flags[0]).stdout
+    assert "NEWER" in report
+    assert "DAMAGED" not in report
+
+
 def test_retry_of_a_commit_that_is_no_longer_valid_gets_its_outcome(deployment: Deployment) -> None:
     node, route = deployment.start_node("2b5c4e4"), f"tenants/{TENANTS[0]}/commit"
     create_tenants(node)

@@ -8,13 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, Position, RELEASE_0_4_WRITE_VERSION, Schema, TenantName, check_format_version,
+    ApiError, Position, RELEASE_0_4_WRITE_VERSION, RELEASE_0_5_WRITE_VERSION, Schema, TenantName,
+    check_format_version,
 };
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::StoredObject;
 use lantern_encoding::Encoding;
 use lantern_run::{DecodeError, RunError, TenantSchema};
-use lantern_snapshot::{Snapshot, encode_empty_state, list_state_objects, verify_new_objects};
+use lantern_snapshot::{
+    Snapshot, encode_empty_state, get_state_write_version, list_state_objects, verify_new_objects,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,7 +30,10 @@ use crate::{
 
 pub use self::separation::may_have_inherited_history;
 
-const FORMAT_VERSION: u8 = 4;
+const TAGGED_FORMAT_VERSION: u8 = 4;
+/// It has the layout of version 4, and marks a state of write version 6. Its history may embed tagged
+/// schemas, which release 0.4 would report as damaged.
+const FORMAT_VERSION: u8 = 5;
 
 /// The pin of a copy whose cleaning has not finished. No request can name it, because of the slash.
 pub(crate) const CLEANING_PIN_ID: &str = "copy-/cleaning";
@@ -143,7 +149,11 @@ impl CheckpointState {
     }
 
     pub fn encode(&self) -> Bytes {
-        Encoding::Tagged.encode_value(&[FORMAT_VERSION], self, &[]).into_boxed_slice().into()
+        let version = match get_state_write_version(&self.snapshot) < RELEASE_0_5_WRITE_VERSION {
+            true => TAGGED_FORMAT_VERSION,
+            false => FORMAT_VERSION,
+        };
+        Encoding::Tagged.encode_value(&[version], self, &[]).into_boxed_slice().into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, RunError> {
@@ -154,7 +164,7 @@ impl CheckpointState {
         let state = match version {
             1 => legacy::decode_state_v1(encoded).ok(),
             2 | 3 => legacy::decode_state_v2(encoded).ok(),
-            FORMAT_VERSION => Encoding::Tagged.decode_value(encoded).ok(),
+            TAGGED_FORMAT_VERSION | FORMAT_VERSION => Encoding::Tagged.decode_value(encoded).ok(),
             _ => None,
         };
         state.ok_or_else(|| RunError::Corrupt {

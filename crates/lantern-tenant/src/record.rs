@@ -10,9 +10,10 @@
 //!         | 0x06 schema                                    the same
 //!         | 0x07 unix_time_ms:u64 resolutions:bytes preconditions:bytes record    JSON arrays
 //!         | 0x08 schema                                    the same
-//!         | 0x09 unix_time_ms:u64 min_time_ms:u64 record   around 0x04 or 0x07, if clocks differ
+//!         | 0x09 unix_time_ms:u64 min_time_ms:u64 record   around 0x04, 0x07 or 0x0c, if clocks differ
 //!         | 0x0a schema                                    postcard
 //!         | 0x0b tagged_schema                             from write version 6
+//!         | 0x0c unix_time_ms:u64 record                   0x04 around 0x0b
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -60,7 +61,9 @@ const ANALYZER_4_SCHEMA_RECORD: u8 = 8;
 const TIME_RANGE_RECORD: u8 = 9;
 const POSITIONAL_SCHEMA_RECORD: u8 = 10;
 const TAGGED_SCHEMA_RECORD: u8 = 11;
-const MAX_RECORD_TYPE: u8 = TAGGED_SCHEMA_RECORD;
+/// Release 0.4 takes only the outer type for the version, so it would report type 4 around 11 as damaged.
+const TIMESTAMPED_SCHEMA_RECORD: u8 = 12;
+const MAX_RECORD_TYPE: u8 = TIMESTAMPED_SCHEMA_RECORD;
 const END_OF_LIST: u8 = 0;
 const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
@@ -122,7 +125,7 @@ mod tests {
                 let mut bytes = record.to_vec();
                 bytes[index % record.len()] = byte;
                 bytes.truncate(length);
-                let is_newer = matches!(split_timestamp(&bytes).1, [12..=255, ..] | [TAGGED_SCHEMA_RECORD, 7..=255, ..]);
+                let is_newer = matches!(split_timestamp(&bytes).1, [13..=255, ..] | [TAGGED_SCHEMA_RECORD, 7..=255, ..]);
                 let expected_code = if is_newer { ErrorCode::NewerFormat } else { ErrorCode::Corruption };
                 if let Err(error) = verify_record(Position(1), &bytes.into()) {
                     prop_assert_eq!(error.code, expected_code);

@@ -88,7 +88,7 @@ async fn snapshot_has_version_6_only_after_the_write_version_has_risen() {
 
     sleep_seconds(610).await;
     commit_and_restart(&mut cluster, "c").await;
-    assert_eq!(read_format_versions(&cluster), [3, 5, 4, 6]);
+    assert_eq!(read_format_versions(&cluster), [3, 5, 5, 6]);
     assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["row_count"], 3);
 }
 

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use lantern_index::codec::{Reader, write_bytes};
 
-use super::{CONDITIONAL_RECORD, RESOLVED_RECORD, TIME_RANGE_RECORD, TIMESTAMPED_RECORD};
+use super::{
+    CONDITIONAL_RECORD, RESOLVED_RECORD, TAGGED_SCHEMA_RECORD, TIME_RANGE_RECORD,
+    TIMESTAMPED_RECORD, TIMESTAMPED_SCHEMA_RECORD,
+};
 
 /// A timestamp counts as wrong if it is further ahead of a clock.
 pub(crate) const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
@@ -22,6 +25,7 @@ pub(super) fn encode_conditional_prefix(resolutions: &[u8], preconditions: &[u8]
 pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     let (record_type, rest) = match record {
         [RESOLVED_RECORD | CONDITIONAL_RECORD, ..] => (record[0], &record[TIMESTAMP_END_OFFSET..]),
+        [TAGGED_SCHEMA_RECORD, ..] => (TIMESTAMPED_SCHEMA_RECORD, record),
         _ => (TIMESTAMPED_RECORD, record),
     };
     [&[record_type][..], &time_ms.to_le_bytes(), rest].concat().into()
@@ -55,7 +59,7 @@ pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
     let (range, record) =
         split_time_range(record).map_or((None, record), |(range, inner)| (Some(range), inner));
     match (record.split_first_chunk::<TIMESTAMP_END_OFFSET>(), split_resolutions(record)) {
-        (Some(([TIMESTAMPED_RECORD, time @ ..], rest)), _)
+        (Some(([TIMESTAMPED_RECORD | TIMESTAMPED_SCHEMA_RECORD, time @ ..], rest)), _)
         | (Some(([_, time @ ..], _)), Some((_, rest))) => {
             (Some(range.map_or(u64::from_le_bytes(*time), |[_, time_ms]| time_ms)), rest)
         }

@@ -312,7 +312,7 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
 #[lantern_virtual_time::test]
 async fn schema_record_is_tagged_from_write_version_6_and_has_the_same_change() {
     let mut changes = Vec::new();
-    for (write_version, expected_type) in [(5, 0x0a), (6, 0x0b)] {
+    for (write_version, outer_type, expected_type) in [(5, 0x04, 0x0a), (6, 0x0c, 0x0b)] {
         let tenant = TestTenant::start_at_version(write_version).await;
         tenant.call_operation(PutSchema, json!({})).await;
         let position = tenant.upsert_row("row", "text").await;
@@ -320,7 +320,7 @@ async fn schema_record_is_tagged_from_write_version_6_and_has_the_same_change() 
         let start_time_ms = runtime.get_unix_time().as_millis() as u64;
         tenant.call_operation(PutSchema, json!({"text": {"body": {"language": "english"}}})).await;
         let has_record = (start_time_ms..=runtime.get_unix_time().as_millis() as u64).any(|time| {
-            let prefix = [&[4][..], &time.to_le_bytes(), &[expected_type]].concat();
+            let prefix = [&[outer_type][..], &time.to_le_bytes(), &[expected_type]].concat();
             let store = &tenant.cluster.store;
             (store.inspect_keys("streams/").iter().filter_map(|key| store.inspect_object(key)))
                 .any(|segment| segment.windows(prefix.len()).any(|window| window == prefix))

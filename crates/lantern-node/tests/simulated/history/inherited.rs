@@ -103,7 +103,7 @@ impl TestTenant {
         self.recreate().await;
     }
 
-    fn inspect_manifest(&self) -> Manifest {
+    pub(super) fn inspect_manifest(&self) -> Manifest {
         let name = self.name.parse().unwrap();
         let object = self.cluster.store.inspect_object(&get_manifest_key(&name)).unwrap();
         decode_manifest(&name, &object).unwrap()

@@ -105,3 +105,25 @@ async fn field_survives_a_backup_and_its_restore() {
         assert_eq!(tenant.list_ids(json!({})).await, json!(["new", "old"]));
     }
 }
+
+/// Readers of state version 4 cannot decode the schemas that a history of write version 6 embeds.
+#[lantern_virtual_time::test]
+async fn state_with_a_history_has_version_5_at_write_version_6() {
+    let tenant = TestTenant::start_at_version(6).await;
+    tenant.with_name("source").call_operation(PutSchema, json!({})).await;
+    let copy = CopyFrom { source: "source".parse().unwrap() };
+    for (operation, body) in [
+        (PutSchema, json!({"text": {"text": {}}})),
+        (PinSnapshot, json!({})),
+        (Restore, json!({"request_id": "restore", "position": 0})),
+        (Delete, json!({})),
+        (Restore, json!({"request_id": "undelete"})),
+        (Delete, json!({})),
+        (PutSchema, json!({})),
+        (Delete, json!({"purge": true})),
+        (copy, json!({"request_id": "copy", "target": tenant.name})),
+    ] {
+        tenant.call_operation(operation.clone(), body).await;
+        assert_eq!(tenant.inspect_manifest().checkpoint_state[0], 5, "{operation:?}");
+    }
+}
