@@ -8,10 +8,8 @@ use std::cmp::Ordering;
 use fixedbitset::FixedBitSet;
 use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, ID_FIELD, QueryResult, ScanQuery, SortDirection};
-use lantern_index::attribute::{
-    KeyRange, collect_path_values, encode_exact_value, get_order_prefix, is_hashed_value,
-};
-use lantern_run::attribute::PathIndex;
+use lantern_index::attribute::{KeyRange, collect_path_values, encode_exact_value};
+use lantern_run::attribute::{OrderedIndex, PathIndex};
 use lantern_run::{PartData, Row};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
@@ -48,7 +46,9 @@ pub(crate) async fn run_scan(
     };
     let locations = match path {
         ID_FIELD => scan.order_by_id(&allowed).await?,
-        _ => scan.order_by_value(&allowed).await?,
+        _ => {
+            scan.order_by_value(&allowed).await?.into_iter().map(|(_, location)| location).collect()
+        }
     };
     let rows = page.read_rows(execution, &locations, projection, |_, _, _, _| ()).await?;
     let next_cursor = (rows.last().filter(|_| rows.len() < locations.len()))
@@ -64,6 +64,17 @@ pub(crate) async fn find_first_rows_by_id(
 ) -> Result<Vec<RowLocation>, ApiError> {
     let scan = Scan { execution, path: ID_FIELD, is_descending: false, last_id: None, limit };
     scan.order_by_id(allowed).await
+}
+
+/// Returns the exact encodings of the smallest values at `path` of the first `limit` rows of `allowed`.
+pub(crate) async fn find_first_values(
+    execution: &Execution<'_>,
+    path: &str,
+    allowed: &RowSet<'_>,
+    limit: usize,
+) -> Result<Vec<Vec<u8>>, ApiError> {
+    let scan = Scan { execution, path, is_descending: false, last_id: None, limit };
+    Ok(scan.order_by_value(allowed).await?.into_iter().filter_map(|(value, _)| value).collect())
 }
 
 struct Scan<'a> {
@@ -101,7 +112,10 @@ impl Scan<'_> {
         Ok(rows.into_iter().take(self.limit).map(|(_, location)| location).collect())
     }
 
-    async fn order_by_value(&self, allowed: &RowSet<'_>) -> Result<Vec<RowLocation>, ApiError> {
+    async fn order_by_value(
+        &self,
+        allowed: &RowSet<'_>,
+    ) -> Result<Vec<(SortValue, RowLocation)>, ApiError> {
         let last_value = &self.read_cursor_value(allowed).await?;
         let parts = allowed.parts.iter().enumerate().filter(|(_, rows)| !rows.is_clear());
         let proposals =
@@ -109,7 +123,7 @@ impl Scan<'_> {
         let mut rows: Vec<_> = try_join_all(proposals).await?.into_iter().flatten().collect();
         let compare = |left: &SortValue, right: &SortValue| self.compare_values(left, right);
         keep_first_by_id(self.execution, &mut rows, self.limit, compare).await?;
-        Ok(rows.into_iter().map(|(_, location)| location).collect())
+        Ok(rows)
     }
 
     /// A cursor holds only an id, so that its size is bounded. The value is read again.
@@ -135,13 +149,15 @@ impl Scan<'_> {
                 .await?)
         };
         let (index, tie_start) = try_join(open_index, self.find_ordinal_after_cursor(part)).await?;
+        let index = OrderedIndex::new(index);
         let part_scan = PartScan { scan: self, part_index, index, last_value, tie_start };
         let mut rows = match last_value {
             Some(None) => Vec::new(),
             _ => part_scan.propose_rows_with_value(allowed).await?,
         };
         if rows.len() < self.limit {
-            let mut without_value = part_scan.index.find_rows(&[KeyRange::cover_scalars()]).await?;
+            let mut without_value =
+                part_scan.index.values.find_rows(&[KeyRange::cover_scalars()]).await?;
             without_value.toggle_range(..);
             without_value.intersect_with(allowed);
             let start = if last_value == Some(&None) { tie_start } else { 0 };
@@ -178,7 +194,7 @@ impl Scan<'_> {
 struct PartScan<'a> {
     scan: &'a Scan<'a>,
     part_index: usize,
-    index: PathIndex<'a>,
+    index: OrderedIndex<'a>,
     last_value: Option<&'a SortValue>,
     /// The first ordinal that follows the cursor among the rows with the cursor's value.
     tie_start: u32,
@@ -191,8 +207,9 @@ impl PartScan<'_> {
     ) -> Result<Vec<(SortValue, RowLocation)>, ApiError> {
         let scan = self.scan;
         let last_value = self.last_value.and_then(Option::as_deref);
-        let mut walk =
-            self.index.walk_values(&self.get_range(last_value).await?, scan.is_descending);
+        // If rows have several values, the walk has to see which rows came before the cursor.
+        let can_seek = last_value.is_some() && !self.index.values.has_repeated_values().await?;
+        let mut walk = self.index.walk_values(last_value.filter(|_| can_seek), scan.is_descending);
         // A row sorts by the first of its values that the walk meets.
         let mut unseen_rows = allowed.clone();
         let mut unseen_count = allowed.count_ones(..);
@@ -201,13 +218,13 @@ impl PartScan<'_> {
         let (mut long_prefix, mut long_ordinals) = (Vec::new(), Vec::new());
         while unseen_count > 0 && rows.len() < scan.limit && walk.advance().await? {
             let value = walk.get_value();
-            let is_hashed = is_hashed_value(value);
-            let has_same_prefix = is_hashed && get_order_prefix(value) == long_prefix;
+            let is_prefix = !walk.is_exact();
+            let has_same_prefix = is_prefix && value == long_prefix;
             if !long_ordinals.is_empty() && !has_same_prefix {
                 self.add_long_strings(&std::mem::take(&mut long_ordinals), &mut rows).await?;
             }
             let first_ordinal = match last_value {
-                Some(last) if is_hashed && get_order_prefix(last) == get_order_prefix(value) => 0,
+                Some(last) if is_prefix && last.starts_with(value) => 0,
                 Some(last) => self.get_first_ordinal(scan.apply_direction(value.cmp(last))),
                 None => 0,
             };
@@ -217,8 +234,8 @@ impl PartScan<'_> {
                 }
                 unseen_rows.remove(ordinal as usize);
                 unseen_count -= 1;
-                if ordinal >= first_ordinal && is_hashed {
-                    get_order_prefix(value).clone_into(&mut long_prefix);
+                if ordinal >= first_ordinal && is_prefix {
+                    value.clone_into(&mut long_prefix);
                     long_ordinals.push(ordinal);
                 } else if ordinal >= first_ordinal && rows.len() < scan.limit {
                     rows.push((Some(value.to_vec()), self.locate(ordinal)));
@@ -227,22 +244,6 @@ impl PartScan<'_> {
         }
         self.add_long_strings(&long_ordinals, &mut rows).await?;
         Ok(rows)
-    }
-
-    /// Starts at the cursor, unless rows have several values: then the walk has to see which rows
-    /// came before the cursor.
-    async fn get_range(&self, last_value: Option<&[u8]>) -> Result<KeyRange, ApiError> {
-        let mut range = KeyRange::cover_scalars();
-        if let Some(last_value) = last_value
-            && !self.index.has_repeated_values().await?
-        {
-            let cursor_range = KeyRange::cover_prefix(get_order_prefix(last_value));
-            match self.scan.is_descending {
-                true => range.end = cursor_range.end,
-                false => range.start = cursor_range.start,
-            }
-        }
-        Ok(range)
     }
 
     /// The first ordinal after the cursor among rows whose value has this `ordering` to the cursor's.

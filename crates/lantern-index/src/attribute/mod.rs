@@ -17,6 +17,7 @@ mod condition;
 mod dictionary;
 mod postings;
 mod row_keys;
+mod suffix;
 #[cfg(test)]
 mod tests;
 mod timestamp;
@@ -27,6 +28,7 @@ pub use condition::{Condition, KeyRange, KeyRanges, collect_path_values, encode_
 pub use dictionary::{Block, BlockCursor, BlockEntries, BlockWriter, find_blocks};
 pub use postings::Postings;
 pub use row_keys::{MAX_PATH_BYTES, RowKeys, encode_path, encode_vector_path, is_under_field};
+pub use suffix::{GROUP_DIGEST_BYTES, MAX_SUFFIX_BYTES, StringGroup};
 pub use timestamp::{format_timestamp_seconds, parse_timestamp_seconds};
 pub use value::{
     ENCODED_NULL, STRING_PREFIX_BYTES, convert_version_1_timestamp, decode_encoded_number,

@@ -2,12 +2,13 @@
 //! dictionaries of the input runs, one block of each at a time.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_index::attribute::{
-    Block, BlockCursor, BlockWriter, DictionaryBuilder, is_under_field,
+    Block, BlockCursor, BlockWriter, DictionaryBuilder, GROUP_DIGEST_BYTES, is_under_field,
 };
 use lantern_index::codec::DecodeError;
 use lantern_index::prefetch::prefetch;
@@ -16,14 +17,15 @@ use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
 
 use super::Directory;
+use super::suffix_build::build_suffixes;
 use crate::{
-    BlockStream, BuildContext, DEAD_ORDINAL, PartData, Row, Run, RunError, RunWriter, SectionId,
-    VectorField,
+    BlockStream, BuildContext, DEAD_ORDINAL, PartData, ReadOptions, Row, Run, RunError, RunWriter,
+    SectionId, VectorField,
 };
 
 /// Keys are inverted in batches of this size, which take about four times as much while they are
 /// sorted. The keys of 12,000 typical rows are one batch.
-const MAX_BATCH_KEY_BYTES: Threshold = Threshold::new(8 << 20, 128..=4096);
+pub(super) const MAX_BATCH_KEY_BYTES: Threshold = Threshold::new(8 << 20, 128..=4096);
 
 /// The rows of a memtable are scattered in memory, so each loop loads this many ahead.
 const PREFETCH_DISTANCE: usize = 4;
@@ -57,7 +59,9 @@ pub(crate) async fn build_section(
         sources.extend(batches.into_iter().map(Source::from_blocks));
         merge_sources(context, sources, &mut output).await?;
     }
-    Ok(output.directory.encode())
+    let Output { writer, mut directory } = output;
+    directory.suffixes = build_suffixes(context, &directory, writer).await?;
+    Ok(directory.encode())
 }
 
 /// Indexes each row under its new ordinal, and returns the dictionary of each batch.
@@ -115,7 +119,8 @@ async fn open_run<'a>(
         run.get_overlay().get_entries().iter().for_each(|entry| reindexed_rows |= &*entry.ordinals);
         let mut row_map = Cow::Borrowed(row_map);
         reindexed_rows.iter().for_each(|ordinal| row_map.to_mut()[ordinal as usize] = DEAD_ORDINAL);
-        let blocks = SourceBlocks::Stored { run, stream, row_map, masked_prefixes };
+        let key_filter = KeyFilter::ExceptFields(masked_prefixes);
+        let blocks = SourceBlocks::Stored { run, stream, row_map, key_filter };
         sources.push(Source { blocks, cursor: BlockCursor::new(Bytes::new()) });
     } else {
         reindexed_rows.insert_range(0..row_map.len() as u32);
@@ -132,7 +137,7 @@ async fn open_run<'a>(
     Ok(sources)
 }
 
-async fn merge_sources(
+pub(super) async fn merge_sources(
     context: &BuildContext<'_>,
     mut sources: Vec<Source<'_>>,
     output: &mut Output<'_>,
@@ -168,9 +173,9 @@ async fn merge_sources(
     output.write_blocks(block_writer.finish()).await
 }
 
-struct Output<'a> {
-    writer: &'a mut RunWriter,
-    directory: Directory,
+pub(super) struct Output<'a> {
+    pub writer: &'a mut RunWriter,
+    pub directory: Directory,
 }
 
 impl Output<'_> {
@@ -184,7 +189,7 @@ impl Output<'_> {
 }
 
 /// One sorted input of the merge.
-struct Source<'a> {
+pub(super) struct Source<'a> {
     blocks: SourceBlocks<'a>,
     cursor: BlockCursor,
 }
@@ -196,12 +201,43 @@ enum SourceBlocks<'a> {
         run: &'a Run,
         stream: BlockStream,
         row_map: Cow<'a, [u32]>,
-        masked_prefixes: Vec<&'a str>,
+        key_filter: KeyFilter<'a>,
     },
 }
 
-impl Source<'_> {
-    fn from_blocks(blocks: Vec<Block>) -> Self {
+/// Selects the keys of a stored dictionary that the output has too.
+enum KeyFilter<'a> {
+    ExceptFields(Vec<&'a str>),
+    OnlyGroups(BTreeSet<[u8; GROUP_DIGEST_BYTES]>),
+}
+
+impl KeyFilter<'_> {
+    fn accepts_key(&self, key: &[u8]) -> bool {
+        match self {
+            Self::ExceptFields(names) => !names.iter().any(|name| is_under_field(key, name)),
+            Self::OnlyGroups(digests) => {
+                key.first_chunk().is_some_and(|digest| digests.contains(digest))
+            }
+        }
+    }
+}
+
+impl<'a> Source<'a> {
+    /// Returns the groups with `digests` of the suffix dictionary of `run`, which has `directory`.
+    pub fn from_suffixes(
+        run: &'a Run,
+        directory: &Directory,
+        row_map: &'a [u32],
+        digests: BTreeSet<[u8; GROUP_DIGEST_BYTES]>,
+        options: ReadOptions,
+    ) -> Self {
+        let stream = BlockStream::new(run, directory.blocks.to_vec(), options);
+        let key_filter = KeyFilter::OnlyGroups(digests);
+        let blocks = SourceBlocks::Stored { run, stream, row_map: row_map.into(), key_filter };
+        Self { blocks, cursor: BlockCursor::new(Bytes::new()) }
+    }
+
+    pub fn from_blocks(blocks: Vec<Block>) -> Self {
         let blocks = SourceBlocks::Inverted(blocks.into_iter());
         Self { blocks, cursor: BlockCursor::new(Bytes::new()) }
     }
@@ -224,10 +260,8 @@ impl Source<'_> {
         let postings = self.cursor.get_postings();
         let result = match &self.blocks {
             SourceBlocks::Inverted(_) => postings.for_each(row_count, |found| ordinals.push(found)),
-            SourceBlocks::Stored { masked_prefixes, .. }
-                if masked_prefixes
-                    .iter()
-                    .any(|name| is_under_field(self.cursor.get_key(), name)) =>
+            SourceBlocks::Stored { key_filter, .. }
+                if !key_filter.accepts_key(self.cursor.get_key()) =>
             {
                 Ok(())
             }

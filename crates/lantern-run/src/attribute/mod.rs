@@ -1,32 +1,37 @@
 //! The attribute section of a run: the dictionary of [`lantern_index::attribute`].
 //!
 //! ```text
-//! header = flags:u8 block_list separator*
+//! header = flags:u8 block_list separator* (block_list separator* group*)?
 //! flags  = has_dotted_names | (format version - 1) << 1
 //! ```
+//!
+//! The optional part is the [`SuffixDictionary`].
 
 mod build;
 mod find;
 mod memory;
+mod ordered_walk;
 mod patched;
 mod path_index;
 mod result_cache;
+mod suffix_build;
 mod value_sets;
 mod version_1;
 
 use std::borrow::Cow;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use lantern_api::{Fields, VERSION_FIELD};
-use lantern_index::attribute::RowKeys;
+use lantern_index::attribute::{RowKeys, StringGroup};
 use lantern_index::codec::{DecodeError, Reader, write_bytes};
 
 pub(crate) use build::build_section;
 pub use find::{find_rows, find_rows_with_vector};
 pub(crate) use memory::PartCache;
+pub use ordered_walk::{OrderedIndex, OrderedWalk};
 pub(crate) use patched::PatchedPaths;
 pub use path_index::{PathIndex, ValueWalk};
 pub use value_sets::ValueSets;
@@ -84,14 +89,38 @@ struct Directory {
     results: OnceLock<Box<result_cache::ResultCache>>,
     /// The bytes of the elements of `separators` and `summaries`.
     element_bytes: AtomicUsize,
+    suffixes: Option<SuffixDictionary>,
+}
+
+/// A second dictionary, which orders the long strings of the large groups that share a prefix.
+struct SuffixDictionary {
+    /// In ascending order. The dictionary has every string of these groups.
+    groups: Vec<StringGroup>,
+    directory: Arc<Directory>,
 }
 
 impl Directory {
     fn encode(&self) -> Vec<u8> {
         let mut header = vec![u8::from(self.has_dotted_names) | 1 << 1];
-        self.blocks.encode(&mut header);
-        self.separators.iter().for_each(|separator| write_bytes(&mut header, separator));
+        self.encode_blocks(&mut header);
+        if let Some(suffixes) = &self.suffixes {
+            suffixes.directory.encode_blocks(&mut header);
+            suffixes.groups.iter().for_each(|group| write_bytes(&mut header, group.as_bytes()));
+        }
         header
+    }
+
+    fn encode_blocks(&self, header: &mut Vec<u8>) {
+        self.blocks.encode(header);
+        self.separators.iter().for_each(|separator| write_bytes(header, separator));
+    }
+
+    fn decode_blocks(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let blocks = BlockList::decode(reader)?;
+        let separators = blocks.iter().map(|_| reader.read_bytes().map(<[u8]>::to_vec));
+        let separators: Vec<_> = separators.collect::<Result<_, _>>()?;
+        let element_bytes = separators.iter().map(Vec::len).sum::<usize>().into();
+        Ok(Self { blocks, separators, element_bytes, ..Self::default() })
     }
 
     /// Returns the dropped fields whose keys have to be ignored, or `None` if keys cannot tell: the
@@ -115,24 +144,27 @@ impl Section for Directory {
             2 => None,
             _ => return Err(DecodeError("unknown format version of the attribute section")),
         };
-        let blocks = BlockList::decode(&mut reader)?;
-        let separators = blocks.iter().map(|_| reader.read_bytes().map(<[u8]>::to_vec));
-        let separators: Vec<_> = separators.collect::<Result<_, _>>()?;
-        Ok(Self {
-            has_dotted_names,
-            converted_paths,
-            blocks,
-            element_bytes: separators.iter().map(Vec::len).sum::<usize>().into(),
-            separators,
-            summaries: OnceLock::new(),
-            results: OnceLock::new(),
-        })
+        let mut directory = Self::decode_blocks(&mut reader)?;
+        if !reader.is_empty() {
+            let suffix_directory = Arc::new(Self::decode_blocks(&mut reader)?);
+            let mut groups = Vec::new();
+            while !reader.is_empty() {
+                let group = StringGroup::from_key(reader.read_bytes()?)
+                    .filter(|group| groups.last() < Some(group))
+                    .ok_or(DecodeError("invalid group of long strings"))?;
+                *directory.element_bytes.get_mut() += size_of_val(&group) + group.as_bytes().len();
+                groups.push(group);
+            }
+            directory.suffixes = Some(SuffixDictionary { groups, directory: suffix_directory });
+        }
+        Ok(Self { has_dotted_names, converted_paths, ..directory })
     }
 
     fn get_memory_bytes(&self) -> usize {
         self.element_bytes.load(Relaxed)
             + self.results.get().map_or(0, |results| size_of_val(&**results))
             + self.converted_paths.as_ref().map_or(0, |paths| paths.get_memory_bytes())
+            + self.suffixes.as_ref().map_or(0, |suffixes| suffixes.directory.get_memory_bytes())
             + size_of_val(&*self.blocks)
             + size_of_val(&*self.separators)
     }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use lantern_api::{Fields, VERSION_FIELD};
 use lantern_index::attribute::{
-    BlockCursor, BlockEntries, DictionaryBuilder, KeyRange, MAX_PATH_BYTES, RowKeys, encode_path,
-    find_blocks, is_under_field,
+    BlockCursor, BlockEntries, DictionaryBuilder, KeyRange, MAX_PATH_BYTES, RowKeys, StringGroup,
+    encode_path, find_blocks, is_under_field,
 };
 use lantern_index::codec::DecodeError;
 use lantern_scheduler::{
@@ -174,6 +174,23 @@ impl<'a> PathIndex<'a> {
         row_count: usize,
     ) -> Self {
         Self { path: Vec::new(), row_count, directory, blocks: Blocks::Temporary(blocks) }
+    }
+
+    /// Returns the suffix dictionary, and the groups of this path that it has.
+    pub(super) fn open_suffixes(&self) -> Option<(Self, &[StringGroup])> {
+        let suffixes = self.directory.suffixes.as_ref()?;
+        let Blocks::Stored(run, options) = self.blocks else { return None };
+        let start =
+            suffixes.groups.partition_point(|group| group.as_bytes() < self.path.as_slice());
+        let groups = &suffixes.groups[start..];
+        let group_count = groups.partition_point(|group| group.get_encoded_path() == self.path);
+        let index = Self {
+            path: Vec::new(),
+            row_count: self.row_count,
+            directory: suffixes.directory.clone(),
+            blocks: Blocks::Stored(run, options),
+        };
+        Some((index, &groups[..group_count]))
     }
 
     /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
@@ -468,7 +485,7 @@ pub(super) fn reserve_memory(byte_count: usize) -> Result<Option<Reservation>, R
     reservation.map_err(|error| RunError::MemoryRefused(error.into()))
 }
 
-fn parse_fields(part: &PartData, row: &Row) -> Result<Fields, RunError> {
+pub(super) fn parse_fields(part: &PartData, row: &Row) -> Result<Fields, RunError> {
     row.parse_attributes().map_err(|cause| {
         part.get_run()
             .map_or(RunError::from_memory_corruption(cause), |run| run.report_corruption(cause))

@@ -18,6 +18,7 @@ mod inherited_quantizers;
 mod isolation;
 mod large_rows;
 mod load_tickets;
+mod long_strings;
 mod maintenance;
 mod memory_estimates;
 mod merge_memory;
