@@ -37,6 +37,7 @@ mod operation;
 mod options;
 mod ownership;
 mod placement;
+mod query_counts;
 mod readers;
 mod refusal_backlog;
 mod replica_server;

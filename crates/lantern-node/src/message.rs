@@ -9,7 +9,7 @@ use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOpera
 use lantern_cluster::{Envelope, HostId, NodeId, NodeLoad, Peer};
 use lantern_log::SealRequest;
 use lantern_runtime::Timestamp;
-use lantern_tenant::{FeedUpdate, ReadPosition};
+use lantern_tenant::{FeedUpdate, QueryCountReport, ReadPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,6 +27,8 @@ pub(crate) enum Message {
     PrepareMove { tenant: TenantName, has_queries: bool, max_wait: Duration },
     /// Open a tenant that the sender has just released. The reply says whether it is open.
     FinishMove { tenant: TenantName },
+    /// The sender has lost this tenant. The reply says whether the receiver owns it and has the report.
+    ReportQueryCount { tenant: TenantName, report: QueryCountReport },
     /// The reply is a [`NodeReport`](crate::status::NodeReport).
     GetStatus,
     /// Stop a tenant whose manifest is damaged. The reply says whether it is no longer served.

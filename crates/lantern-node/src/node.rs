@@ -130,6 +130,7 @@ impl Node {
             router,
         }));
         runtime.spawn_critical(Pool::Io, node.0.admission.clone().run_sampling());
+        runtime.spawn_critical(Pool::Io, node.clone().run_query_count_reports());
         Ok(node)
     }
 
@@ -339,6 +340,9 @@ impl Node {
             Message::RecordIncarnation { tenant, incarnation } => {
                 self.0.router.record_incarnation(&tenant, incarnation);
                 envelope.encode_message(&(), &[])
+            }
+            Message::ReportQueryCount { tenant, report } => {
+                envelope.encode_message(&self.add_reported_queries(&tenant, report), &[])
             }
             Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
         }

@@ -26,6 +26,7 @@ use crate::{
     fingerprint::VectorFieldHistory,
     history::{History, Predecessor, ValueReader},
     pin_records::RecordTimes,
+    query_counts::EpochCounts,
 };
 
 pub use self::separation::may_have_inherited_history;
@@ -92,6 +93,9 @@ pub(crate) struct StateTrailer {
     /// Only an idle release stores this, so that the usage takes no read besides the manifest's.
     #[serde(default)]
     pub measured_usage: Option<MeasuredUsage>,
+    /// The shares of recent epochs in [`RequestCounts::query_count`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub query_counts: Option<EpochCounts>,
 }
 
 /// The part of a tenant's usage that only its runs can tell.

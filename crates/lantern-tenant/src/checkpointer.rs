@@ -357,6 +357,7 @@ impl Checkpointer {
         let sealed_time_ms = self.progress.lock().sealed_time_ms;
         let compaction_position = self.progress.lock().compaction_position;
         let needs_compaction = self.needs_compaction();
+        let (query_count, query_counts) = self.head.lock_state().get_query_counts().save_counts();
         Ok(CheckpointState {
             snapshot,
             history,
@@ -376,14 +377,12 @@ impl Checkpointer {
                 needs_compaction,
                 uncleaned_restores: self.list_uncleaned_restores(),
                 measured_usage: None,
+                query_counts,
             }),
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),
             pins: pins.collect(),
-            counts: RequestCounts {
-                commit_count: checkpoint.get_view().commit_count,
-                query_count: self.head.lock_state().get_answered_query_count(),
-            },
+            counts: RequestCounts { commit_count: checkpoint.get_view().commit_count, query_count },
         })
     }
 

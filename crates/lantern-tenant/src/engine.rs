@@ -169,7 +169,7 @@ impl Engine {
         let view = self.reads.read_linearizable_view().await?;
         let usage = view.snapshot.measure_usage().await.map_err(Into::into);
         let usage = verify_corruption(&self.log, usage).await?;
-        let query_count = self.head.lock_state().get_answered_query_count();
+        let query_count = self.head.lock_state().get_query_counts().get_total();
         let counts = RequestCounts { commit_count: view.commit_count, query_count };
         Ok(describe_usage(
             &view.snapshot,

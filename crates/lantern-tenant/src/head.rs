@@ -176,12 +176,8 @@ impl HeadState {
         self.meter.refund_commit(&self.schema, runtime);
     }
 
-    pub fn add_answered_queries(&mut self, query_count: u64) {
-        self.meter.answered_query_count += query_count;
-    }
-
-    pub fn get_answered_query_count(&self) -> u64 {
-        self.meter.answered_query_count
+    pub fn get_query_counts(&mut self) -> &mut crate::query_counts::QueryCounts {
+        &mut self.meter.query_counts
     }
 
     /// Call when the manifest has a checkpoint at `position`.

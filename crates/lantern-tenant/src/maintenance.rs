@@ -5,6 +5,7 @@
 
 mod field_sizes;
 mod indexing;
+mod query_counts;
 mod release;
 
 use std::{
@@ -51,6 +52,7 @@ pub(crate) struct Maintenance {
     word_section_job: Job,
     vector_gap_job: Job,
     apply_job: Job,
+    query_count_job: Job,
     compaction_job: Job,
     /// Those of the last checkpoint that [`Self::publish_checkpoint`] has written.
     covered_key_lookups: Mutex<KeyLookups>,
@@ -75,6 +77,7 @@ impl Maintenance {
         Arc::new(Self {
             checkpoint_job: Job::new("Checkpoint", &scope),
             apply_job: Job::new("Apply", &scope),
+            query_count_job: Job::new("Checkpoint", &scope),
             compaction_job: Job::new("Compaction", &scope),
             covered_key_lookups: Mutex::default(),
             word_section_job: Job::new("Indexing", &scope),

@@ -233,7 +233,9 @@ impl RestoredState {
             .and_then(|trailer| trailer.field_changes.take())
             .unwrap_or_else(|| FieldChanges::start_after(view.snapshot.get_schema()));
         let mut head = HeadState::new(&context.ledger, &view, stored.vector_history, field_changes);
-        head.add_answered_queries(stored.counts.query_count);
+        let epoch_counts = stored.trailer.as_mut().and_then(|trailer| trailer.query_counts.take());
+        *head.get_query_counts() =
+            crate::query_counts::QueryCounts::new(stored.counts.query_count, epoch_counts);
         for (position, record) in records {
             (head.advance_head(record.clone(), None))
                 .map_err(|cause| report_undecodable_record(*position, record, cause))?;

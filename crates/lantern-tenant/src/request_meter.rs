@@ -53,8 +53,7 @@ pub(crate) struct RequestMeter {
     commit_limiter: RateLimiter,
     query_limiter: RateLimiter,
     refund_limiter: RateLimiter,
-    /// Includes the queries of earlier epochs, as of their last manifest.
-    pub answered_query_count: u64,
+    pub query_counts: crate::query_counts::QueryCounts,
 }
 
 impl RequestMeter {

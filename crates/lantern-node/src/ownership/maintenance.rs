@@ -13,6 +13,7 @@ use super::{
     Ownership, QUERY_RETENTION, active_tenants::ActiveTenants, idle_release::MIN_IDLE_TIME,
     table::OpenTenant, takeover_budget::DownloadBudget,
 };
+use crate::query_counts::PendingReport;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
@@ -169,6 +170,10 @@ impl Ownership {
     pub fn abandon_tenant(&self, open: &OpenTenant, reason: &str) {
         tracing::info!(tenant = %open.name, reason, "stopped serving a tenant");
         open.tenant.stop();
+        if let Some(report) = open.tenant.create_query_count_report() {
+            let pending = PendingReport { tenant: open.name.clone(), report, attempt_count: 0 };
+            self.query_count_reports.lock().push(pending);
+        }
         self.unavailable.schedule_attempt(&open.name, self.context.runtime.now());
     }
 

@@ -43,7 +43,10 @@ use self::{
     table::{TenantTable, Transition},
     unavailable::UnavailableTenants,
 };
-use crate::{admission::Admission, bounded_map::BoundedMap, context::NodeContext};
+use crate::{
+    admission::Admission, bounded_map::BoundedMap, context::NodeContext,
+    query_counts::PendingReport,
+};
 
 pub(crate) use self::takeover::MemberReports;
 pub(crate) use self::{
@@ -79,6 +82,7 @@ pub(crate) struct Ownership {
     tombstone_count: AtomicU64,
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
     has_leased_read: AtomicBool,
+    pub query_count_reports: Mutex<Vec<PendingReport>>,
 }
 
 impl Ownership {
@@ -100,6 +104,7 @@ impl Ownership {
             recent_tombstones: Mutex::default(),
             tombstone_count: AtomicU64::new(0),
             has_leased_read: AtomicBool::new(false),
+            query_count_reports: Mutex::default(),
         });
         runtime.spawn_critical(Pool::Io, ownership.clone().run_maintenance());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_failure_watcher());

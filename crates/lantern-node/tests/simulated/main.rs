@@ -25,6 +25,7 @@ mod overload;
 mod partial_faults;
 mod pins;
 mod placement;
+mod query_counts;
 mod quota_takeover;
 mod quotas;
 mod readers;

@@ -69,8 +69,6 @@ pub(super) fn decode_state_v2(encoded: &[u8]) -> Result<CheckpointState, Malform
         history.object_bytes = trailer.history_bytes;
     }
     state.trailer = Some(StateTrailer {
-        measured_usage: None,
-        uncleaned_restores: Vec::new(),
         predecessors: trailer.predecessors,
         age_ms: trailer.age_ms,
         ended_pin_hashes: trailer.ended_pin_hashes,
@@ -84,6 +82,7 @@ pub(super) fn decode_state_v2(encoded: &[u8]) -> Result<CheckpointState, Malform
         compaction_position: trailer.compaction_position,
         needs_compaction: trailer.needs_compaction,
         inherited_deadline_ms,
+        ..StateTrailer::default()
     });
     Ok(state)
 }

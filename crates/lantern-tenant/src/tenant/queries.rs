@@ -6,7 +6,8 @@ use lantern_scheduler::{Class, WorkContext};
 
 use super::Tenant;
 use crate::{
-    Feed, ReadPosition, error::Result, query_profiler::QueryProfiler, replica::classify_query,
+    Feed, QueryCountReport, ReadPosition, error::Result, query_profiler::QueryProfiler,
+    replica::classify_query,
 };
 
 impl Tenant {
@@ -93,7 +94,35 @@ impl Tenant {
 
     /// Adds a query to the tenant's usage. [`Self::query_and_encode`] leaves that to its caller.
     pub fn record_answered_query(&self) {
-        self.engine.head.lock_state().add_answered_queries(1);
+        let (epoch, now) = (self.engine.log.get_epoch(), self.engine.scope.get_runtime().now());
+        self.engine.head.lock_state().get_query_counts().add_query(epoch, now);
+        self.engine.maintenance.schedule_query_count_write();
+    }
+
+    /// Returns the queries of this epoch for a later owner, unless it has answered none.
+    pub fn create_query_count_report(&self) -> Option<QueryCountReport> {
+        let (incarnation, epoch) = (self.engine.log.get_incarnation(), self.engine.log.get_epoch());
+        let query_count = self.engine.head.lock_state().get_query_counts().get_epoch_count(epoch);
+        (query_count > 0).then_some(QueryCountReport { incarnation, epoch, query_count })
+    }
+
+    /// Adds the queries of an earlier owner to the tenant's usage. Returns false if `report` is for another owner.
+    pub fn add_reported_queries(&self, report: QueryCountReport) -> bool {
+        let log = &self.engine.log;
+        if report.incarnation != log.get_incarnation()
+            || report.epoch >= log.get_epoch()
+            || log.is_deposed()
+        {
+            return false;
+        }
+        let now = self.engine.scope.get_runtime().now();
+        self.engine.head.lock_state().get_query_counts().raise_epoch_count(
+            report.epoch,
+            report.query_count,
+            now,
+        );
+        self.engine.maintenance.schedule_query_count_write();
+        true
     }
 
     /// Starts to collect the updates for one reader.
