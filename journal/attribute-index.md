@@ -33,4 +33,4 @@ which are the cost, outlive hundreds of queries. Using the dictionary for them a
 ## Not done
 
 - A page of a scan ordered by an array field walks the dictionary from its start, because only that shows which rows came earlier.
-- Rows whose sort strings share their first 64 bytes are all read to order them, on every page.
+- Rows whose sort strings share their first 64 bytes were all read to order them, on every page. [A second dictionary](long-string-order.md) now orders them.
