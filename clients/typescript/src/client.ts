@@ -98,6 +98,12 @@ export class Client {
     return this.#router.sendCall({ method: "GET", path: "/v1/cluster", timeoutMs: this.timeoutMs });
   }
 
+  /** Suspends the evictions of nodes with a partial failure for `durationSeconds`. 0 resumes them. */
+  suspendEvictions(durationSeconds: number): Promise<{ suspended_until_ms: number | null }> {
+    const body = encodeJson({ duration_seconds: durationSeconds });
+    return this.#router.sendCall({ method: "POST", path: "/v1/cluster/eviction-suspension", body, timeoutMs: this.timeoutMs });
+  }
+
   /** Closes the connections. Idle ones do not keep the process alive, so this call is optional. */
   close(): void {
     this.#router.pool.close();
@@ -105,4 +111,4 @@ export class Client {
 }
 
 // `close` can be the listener of any event.
-limitArgumentCounts(Client.prototype, { setToken: 1, getTenant: 1, listTenants: 1, queryTenants: 3, getClusterStatus: 0, close: Infinity });
+limitArgumentCounts(Client.prototype, { setToken: 1, getTenant: 1, listTenants: 1, queryTenants: 3, getClusterStatus: 0, suspendEvictions: 1, close: Infinity });

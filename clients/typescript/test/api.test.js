@@ -170,6 +170,8 @@ test("snapshots, maintenance and deletion", async () => {
   assert.deepEqual(await tenant.listSnapshots(), { snapshots: [] });
   assert.ok((await client.listTenants()).tenants.includes(tenant.name));
   assert.ok(cluster.urls.includes((await client.getClusterStatus()).reporter));
+  assert.ok((await client.suspendEvictions(60)).suspended_until_ms > 0);
+  assert.deepEqual(await client.suspendEvictions(0), { suspended_until_ms: null });
   await tenant.delete();
   await assert.rejects(tenant.describe(), { code: "tenant_not_found" });
 });

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Epoch, TenantName};
+use crate::{DeferralReason, Epoch, FailureEvidence, FailureReason, TenantName};
 
 /// The cluster as one node sees it, with details that each reachable node has just reported.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -46,6 +46,9 @@ pub struct ClusterStatus {
     /// clock is behind it or all clocks have jumped ahead in the last day.
     #[serde(default)]
     pub expiry_delay_seconds: u64,
+    /// The Unix time, in milliseconds, until which an operator has suspended evictions.
+    #[serde(default)]
+    pub evictions_suspended_until_ms: Option<u64>,
 }
 
 /// A node whose wall clock differs from the `Date` of the bucket's responses.
@@ -136,9 +139,17 @@ pub struct FailureStatus {
     pub node: String,
     pub node_id: String,
     pub cause: FailureCause,
+    /// Absent if `cause` is `unknown`, or if only nodes of release 0.4 saw the failure.
+    #[serde(default)]
+    pub reason: Option<FailureReason>,
+    #[serde(default)]
+    pub evidence: FailureEvidence,
     /// The Unix time, in milliseconds, at which the node was last known to work.
     pub started_at_ms: u64,
     pub detected_at_ms: u64,
+    /// When this process or a new one was a healthy member at the URL again.
+    #[serde(default)]
+    pub returned_at_ms: Option<u64>,
     /// The tenants that have been taken over from it, longest outage first.
     pub takeovers: Vec<TakeoverStatus>,
     /// Whether `takeovers` may lack those of a node that has stopped since or does not answer.
@@ -185,6 +196,9 @@ pub struct NodeStatus {
     pub details: Option<NodeDetails>,
     /// The share of its bucket requests that failed in the last 10 s, if that is 20% or more.
     pub bucket_error_percent: Option<u64>,
+    /// Present while it is stalled and other members would do better, but it keeps its tenants.
+    #[serde(default)]
+    pub deferred_eviction: Option<DeferralReason>,
 }
 
 /// What a node reports about itself. Counts are totals since its start; rates cover the last second.

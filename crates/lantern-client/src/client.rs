@@ -12,7 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use lantern_api::{
-    MultiTenantRequest, MultiTenantResponse, RequestConditions, TenantList, TenantName,
+    EvictionSuspension, EvictionSuspensionRequest, MultiTenantRequest, MultiTenantResponse,
+    RequestConditions, TenantList, TenantName,
 };
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -204,6 +205,16 @@ impl Client {
     /// Returns the reply of `GET /v1/cluster`.
     pub async fn get_cluster_status<T: DeserializeOwned>(&self) -> Result<T, Error> {
         self.send(self.create_call(Method::GET, vec!["v1", "cluster"])).await
+    }
+
+    /// Suspends the evictions of nodes with a partial failure for `duration_seconds`. 0 resumes them.
+    pub async fn suspend_evictions(
+        &self,
+        duration_seconds: u64,
+    ) -> Result<EvictionSuspension, Error> {
+        let call = self.create_call(Method::POST, vec!["v1", "cluster", "eviction-suspension"]);
+        let body = crate::tenant::encode_body(&EvictionSuspensionRequest { duration_seconds });
+        self.send(Call { body, ..call }).await
     }
 
     pub(crate) fn list_urls(&self) -> Vec<String> {

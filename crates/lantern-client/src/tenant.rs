@@ -413,7 +413,7 @@ fn check_path_segment(parameter_name: &str, value: &str) -> Result<(), Error> {
     Ok(())
 }
 
-fn encode_body(request: &impl Serialize) -> Bytes {
+pub(crate) fn encode_body(request: &impl Serialize) -> Bytes {
     serde_json::to_vec(request).expect("request types have only string keys").into()
 }
 

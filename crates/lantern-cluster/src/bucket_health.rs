@@ -1,19 +1,7 @@
-//! Measures how long this node has kept commits waiting for the bucket.
-//!
-//! That time is the node's **stall**. It is the longest of these waits, each less its grace period:
-//!
-//! | Wait | Shows |
-//! |---|---|
-//! | The oldest unconfirmed record | Writes that fail, hang or are slow, at any share |
-//! | The oldest commit or takeover, while small requests are slow | Consecutive requests that are each tolerable |
-//! | A test of a transfer that has not succeeded | A fault of larger transfers, before a commit depends on one |
-//! | The poll of the member list | A complete loss, or the end of the membership lease |
-//!
-//! The success of another request ends none of the first three. A node that moves many bytes is
-//! busy and not stalled, so their transfer time does not count.
+//! Gathers the waits of which this node's [stall](lantern_control::stall) is computed.
 //!
 //! A stall alone fails no node, because the whole store may be slow. It makes the node's successors
-//! [test the store](crate::witness), and the [view](crate::view) compares the two.
+//! [test the store](crate::witness), and the [detector](lantern_control::detector) compares the two.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,24 +9,17 @@ use std::{
 };
 
 use lantern_bucket::{BucketMetrics, RequestCounts};
-use serde::{Deserialize, Serialize};
+use lantern_control::{
+    detector::MIN_FAULT_DURATION,
+    stall::{GRACE_PERIOD, StallMeter, StallSample, TransferTest, TransferWait},
+    trial::MAX_HEALTHY_LATENCY,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Cluster, Health,
-    cluster::State,
-    lease::MEMBERSHIP_LEASE,
-    membership::POLL_INTERVAL,
-    witness::{MAX_HEALTHY_LATENCY, WitnessState, compute_transfer_time},
+    Cluster, Health, cluster::State, lease::MEMBERSHIP_LEASE, membership::POLL_INTERVAL,
+    witness::WitnessState,
 };
-
-/// A node fails at a stall of 2 s, so a write fails it after 3 s. A read does after 4 s, which is
-/// about the slowest that still renews the membership lease.
-const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(1);
-const READ_GRACE_PERIOD: Duration = Duration::from_secs(2);
-
-/// A working node may take this many times as long for a transfer as a witness.
-const TRANSFER_TIME_FACTOR: u32 = 2;
 
 /// A witness must transfer as many bytes as the stalled node has in this many samples, or 2 s.
 const THROUGHPUT_SAMPLE_COUNT: usize = 8;
@@ -54,22 +35,11 @@ const MAX_READ_THROTTLE_RATIOS: [f64; 2] = [0.025, 0.1];
 pub(crate) const MAX_SMALL_UPLOAD_BYTES: u64 = 16 << 10;
 const LARGE_UPLOAD_TEST_DELAY: Duration = Duration::from_secs(4);
 
-/// Slow requests belong to one period while at most this time separates them. A node is slow once
-/// such a period has lasted for as long.
-const MAX_SLOW_REQUEST_GAP: Duration = POLL_INTERVAL.saturating_mul(2);
-
 /// The status reports failed attempts over this many samples, or 10 s, from this percentage and
 /// count. An idle node makes one request a second.
 const ERROR_SAMPLE_COUNT: usize = 40;
 const MIN_REPORTED_ERROR_PERCENT: u64 = 20;
 const MIN_REPORTED_ERROR_COUNT: u64 = 5;
-
-/// A transfer that a node has attempted without success. A greater test covers a lesser one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TransferTest {
-    pub(crate) size: u64,
-    pub(crate) includes_download: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct BucketState {
@@ -83,13 +53,12 @@ pub(crate) struct BucketState {
     oldest_record: Option<(Duration, u64)>,
     /// The number of [`CommitWait`]s for each start time.
     commit_wait_counts: BTreeMap<Duration, usize>,
-    /// The start time of the running test of this node's own pending transfer.
-    own_test: Option<(Duration, TransferTest)>,
+    /// The running test of this node's own pending transfer.
+    own_test: Option<TransferWait>,
     /// The first and the last time at which a request was slow, in the present period of such requests.
+    /// A gap of [`MIN_FAULT_DURATION`] ends a period, and a node is slow once one has lasted for as long.
     slow_period: Option<(Duration, Duration)>,
-    /// The stall as of the last sample. It grows by one interval a sample, so that it does not
-    /// include a pause of this process.
-    pub counted_stall: Duration,
+    pub meter: StallMeter,
     /// What a witness must transfer to show that it does better than this node.
     pub required_test: Option<TransferTest>,
     /// The size of `required_test` without the recently downloaded bytes.
@@ -121,7 +90,7 @@ impl BucketState {
 
     /// Sets `failed_test` if this node is stalled.
     pub fn record_failure(&mut self) {
-        if self.counted_stall > MAX_HEALTHY_LATENCY {
+        if self.meter.get_stall() > MAX_HEALTHY_LATENCY {
             self.failed_test.get_or_insert(self.required_test.unwrap_or_default());
         }
     }
@@ -138,7 +107,7 @@ impl BucketState {
 
     /// Returns whether a takeover, which makes about ten consecutive requests, would be late here.
     pub fn is_slow(&self) -> bool {
-        self.measure_slow_period() >= MAX_SLOW_REQUEST_GAP
+        self.measure_slow_period() >= MIN_FAULT_DURATION
     }
 
     /// Returns whether this node has to make the trials of a witness for its own sake. A waiting commit
@@ -148,7 +117,7 @@ impl BucketState {
         let downloaded_bytes =
             self.measure_increase(THROUGHPUT_SAMPLE_COUNT, |metrics| metrics.downloaded_bytes);
         self.failed_test.is_some()
-            || (oldest_wait.is_some_and(|start_time| now > *start_time + WRITE_GRACE_PERIOD)
+            || (oldest_wait.is_some_and(|start_time| now > *start_time + GRACE_PERIOD)
                 && downloaded_bytes < MIN_PROGRESS_BYTES
                 && !self.witness.has_passed_recently(now))
     }
@@ -193,8 +162,8 @@ impl Cluster {
     pub fn get_bucket_stall(&self) -> Duration {
         let state = &self.0.state.lock().bucket;
         let write_stall = match state.failed_test {
-            Some(_) => state.counted_stall,
-            None => (self.0.runtime.now() - state.last_store_time).min(state.counted_stall),
+            Some(_) => state.meter.get_stall(),
+            None => (self.0.runtime.now() - state.last_store_time).min(state.meter.get_stall()),
         };
         self.measure_poll_stall(state).max(write_stall)
     }
@@ -229,22 +198,21 @@ impl Cluster {
     fn measure_transfer_stall(&self, state: &BucketState) -> (Duration, TransferTest) {
         let upload_size = (self.0.bucket.get_health().pending_upload.map(|pending| pending.size))
             .max(state.oldest_record.map(|(_, length)| length));
-        let create_test =
-            |includes_download| TransferTest { size: upload_size.unwrap_or(0), includes_download };
+        let create_wait = |start_time, includes_download| TransferWait {
+            start_time,
+            transfer: TransferTest { size: upload_size.unwrap_or(0), includes_download },
+        };
         let commit_start = (state.commit_wait_counts.keys().next().copied())
-            .filter(|_| state.measure_slow_period() >= MAX_SLOW_REQUEST_GAP / 2);
+            .filter(|_| state.measure_slow_period() >= MIN_FAULT_DURATION / 2);
         let waits = [
-            state.oldest_record.map(|(append_time, _)| (append_time, create_test(false))),
-            commit_start.map(|start_time| (start_time, create_test(true))),
+            state.oldest_record.map(|(append_time, _)| create_wait(append_time, false)),
+            commit_start.map(|start_time| create_wait(start_time, true)),
             state.own_test,
         ];
-        let measure_stall = |(start_time, test): (Duration, TransferTest)| {
-            let grace_period =
-                if test.includes_download { READ_GRACE_PERIOD } else { WRITE_GRACE_PERIOD };
-            let transfer_time = TRANSFER_TIME_FACTOR * compute_transfer_time(test.size);
-            (self.0.runtime.now().saturating_sub(start_time + grace_period + transfer_time), test)
-        };
-        waits.into_iter().flatten().map(measure_stall).max().unwrap_or_default()
+        let now = self.0.runtime.now();
+        let stalls =
+            waits.into_iter().flatten().map(|wait| (wait.compute_stall(now), wait.transfer));
+        stalls.max().unwrap_or_default()
     }
 
     /// Iterates over the tests for this node's own transfers that are overdue.
@@ -278,7 +246,8 @@ impl Cluster {
             let Some(test) = self.iterate_overdue_transfers().filter(needs_test).max() else {
                 continue;
             };
-            self.0.state.lock().bucket.own_test = Some((self.0.runtime.now(), test));
+            self.0.state.lock().bucket.own_test =
+                Some(TransferWait { start_time: self.0.runtime.now(), transfer: test });
             let wait_for_other_success = async {
                 while self
                     .iterate_overdue_transfers()
@@ -326,8 +295,6 @@ impl Cluster {
 
     /// Must be called once in each probe interval.
     pub(crate) fn sample_bucket_health(&self, state: &mut State) {
-        // Congestion delays bucket requests too, so a stall then counts at half its length.
-        let step = self.0.options.probe_interval / if self.is_congested(state) { 2 } else { 1 };
         let has_failed = self.get_view().get_health(self.0.local.id) == Health::Failed;
         let (state, now) = (&mut state.bucket, self.0.runtime.now());
         if has_failed {
@@ -350,13 +317,15 @@ impl Cluster {
             })
         };
         let [new_bytes, recent_bytes] = [1, THROUGHPUT_SAMPLE_COUNT].map(count_bytes);
-        let max_stall = state.counted_stall + step;
-        let transfer_time = TRANSFER_TIME_FACTOR * compute_transfer_time(new_bytes);
-        state.counted_stall = match state.failed_test {
-            Some(_) => max_stall,
-            None => (stall.min(max_stall.saturating_sub(transfer_time)))
-                .max(self.measure_poll_stall(state).min(max_stall)),
+        let sample = StallSample {
+            interval: self.0.options.probe_interval,
+            transfer_stall: stall,
+            poll_stall: self.measure_poll_stall(state),
+            transferred_bytes: new_bytes,
+            time_since_success: self.0.bucket.get_health().time_since_success,
+            has_failed: state.failed_test.is_some(),
         };
+        state.meter.add_sample(sample, now);
         if state.failed_test.is_none() {
             let stored_bytes =
                 state.measure_increase(THROUGHPUT_SAMPLE_COUNT, |metrics| metrics.stored_bytes);
@@ -368,7 +337,7 @@ impl Cluster {
         let is_upload_slow = self.0.bucket.get_health().pending_upload.is_some_and(|pending| {
             pending.size <= MAX_SMALL_UPLOAD_BYTES && pending.age > MAX_HEALTHY_LATENCY
         });
-        state.slow_period.take_if(|(_, end)| now > *end + MAX_SLOW_REQUEST_GAP);
+        state.slow_period.take_if(|(_, end)| now > *end + MIN_FAULT_DURATION);
         if is_poll_slow || is_upload_slow {
             state.extend_slow_period(now, now);
         }
@@ -378,7 +347,7 @@ impl Cluster {
         if is_poll_slow || state.witness.is_throttled {
             state.witness.reads.record_trouble(now);
         }
-        if !state.counted_stall.is_zero() && !stall.is_zero() && state.failed_test.is_none() {
+        if !state.meter.get_stall().is_zero() && !stall.is_zero() && state.failed_test.is_none() {
             state.witness.writes.record_trouble(now);
         }
         // An early poll starts the clock of a complete loss sooner.

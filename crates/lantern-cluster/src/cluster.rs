@@ -10,6 +10,7 @@ use std::{
 
 use lantern_api::NewerFormat;
 use lantern_bucket::{Bucket, BucketError};
+use lantern_control::{budget::RECOVERY_PERIOD, detector::MAX_SILENCE};
 use lantern_runtime::{AbortOnDrop, Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -23,8 +24,9 @@ use crate::{
 /// A majority that has deposed this node evicts it within this time.
 const DEPOSITION_RETENTION: Duration = Duration::from_secs(8);
 
-/// The longer probe timeout applies for this long after the last sign of congestion.
-const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
+/// The least time between two probes of one peer, two views or two checks of a condition, however many
+/// are requested. After the loss of a zone, every member sends a new report for each failure.
+pub(crate) const MIN_LOOP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// When all nodes restart, they join in several batches. While that goes on at this interval, no new
 /// process takes the tenants of a node that has yet to join, whose disk cache would go unused.
@@ -42,9 +44,8 @@ pub struct ClusterOptions {
     /// A peer that does not answer a probe within this time is unreachable. A paused node is
     /// detected after at most the interval plus this timeout, and a crashed process at once.
     pub probe_timeout: Duration,
-    /// Replaces `probe_timeout` after slow probes or a false suspicion. A congested node's tenants
-    /// would congest their cold successors in turn, so then a late takeover is the lesser harm.
-    /// With a challenge and a takeover after it, it must stay within the 10 s of refused writes.
+    /// Replaces `probe_timeout` for a starved member, and after a slow probe or a failure. The tenants of
+    /// a congested node would congest their cold successors in turn, so then a late takeover is the lesser harm.
     pub congested_probe_timeout: Duration,
     /// Only tests claim other versions than [`VersionRange::CURRENT`].
     pub versions: VersionRange,
@@ -57,7 +58,7 @@ impl Default for ClusterOptions {
         Self {
             probe_interval: Duration::from_millis(250),
             probe_timeout: Duration::from_millis(1500),
-            congested_probe_timeout: Duration::from_millis(3000),
+            congested_probe_timeout: MAX_SILENCE,
             versions: VersionRange::CURRENT,
             zone: None,
         }
@@ -118,6 +119,8 @@ pub(crate) struct Shared {
     pub poll_request: Notify,
     /// Notified when a new view has a member with a stall, which may be this node.
     pub witness_request: Notify,
+    /// Notified when a new view has an evictable member.
+    pub eviction_request: Notify,
     /// Asks for a new view, after a peer's report has changed.
     view_request: Notify,
     /// Held while a batch of [`State::pending_changes`] is written.
@@ -144,7 +147,11 @@ pub(crate) struct State {
     /// The members in the latest list that was known to belong to this node's database.
     pub verified_members: BTreeSet<NodeId>,
     deposition_expiry: Duration,
+    /// [`RECOVERY_PERIOD`] after the last slow probe.
     congestion_expiry: Duration,
+    /// A quarter of that after the last failure of a member. A successor that is overloaded for longer
+    /// reports its starvation.
+    recovery_expiry: Duration,
     /// [`RESTART_WINDOW`] after a process last replaced the member at its address.
     restart_expiry: Duration,
     /// When this process first joined the member list.
@@ -155,8 +162,6 @@ pub(crate) struct State {
     pub silent_members: BTreeSet<NodeId>,
     /// [`SILENT_MEMBER_TIMEOUT`] after this process last joined or rejoined.
     silent_member_deadline: Duration,
-    /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
-    suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
     is_draining: bool,
     pub first_unconfirmed_slot: u64,
@@ -170,8 +175,6 @@ pub(crate) struct State {
 
 pub(crate) struct PeerState {
     pub observation: Observation,
-    /// When this node received the report in `observation`.
-    report_time: Duration,
     /// Whether any probe has been answered. Until then the peer is only assumed to be reachable.
     pub has_replied: bool,
     /// It has this node's reports of the streams that had ended in this version of the member list.
@@ -210,6 +213,7 @@ impl Cluster {
             state: Mutex::default(),
             poll_request: Notify::new(),
             witness_request: Notify::new(),
+            eviction_request: Notify::new(),
             view_request: Notify::new(),
             batch_lock: tokio::sync::Mutex::default(),
             refresh_start: tokio::sync::Mutex::default(),
@@ -231,6 +235,7 @@ impl Cluster {
                 .abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_witness()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_evictions()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_requests()).abort_on_drop(),
             runtime
@@ -317,23 +322,26 @@ impl Cluster {
             .get(&id)
             .is_some_and(|peer| peer.has_replied && !peer.observation.is_unreachable)
         {
-            self.record_congestion(&mut state);
+            let now = self.0.runtime.now();
+            if now >= state.congestion_expiry {
+                tracing::info!("members answer slowly; failure detection waits longer");
+            }
+            state.congestion_expiry = now + RECOVERY_PERIOD;
         }
     }
 
-    fn record_congestion(&self, state: &mut State) {
-        if !self.is_congested(state) {
-            tracing::info!("members answer slowly; failure detection waits longer");
-        }
-        state.congestion_expiry = self.0.runtime.now() + CONGESTION_RETENTION;
+    /// Returns whether the successors of a failed member may still be overloaded.
+    pub(crate) fn has_recent_failure(&self) -> bool {
+        self.0.runtime.now() < self.0.state.lock().recovery_expiry
     }
 
-    pub(crate) fn is_congested(&self, state: &State) -> bool {
-        self.0.runtime.now() < state.congestion_expiry
-    }
-
-    pub(crate) fn get_probe_timeout(&self) -> Duration {
-        match self.is_congested(&self.0.state.lock()) {
+    /// Returns the timeout for a probe of `id`. A failure lengthens it only if the probe was sent after
+    /// that, so that the members which fail together with the first one are detected as soon.
+    pub(crate) fn get_probe_timeout(&self, id: NodeId, follows_failure: bool) -> Duration {
+        let state = self.0.state.lock();
+        let is_starved =
+            state.peers.get(&id).is_some_and(|peer| peer.observation.report.is_starved());
+        match is_starved || follows_failure || self.0.runtime.now() < state.congestion_expiry {
             true => self.0.options.congested_probe_timeout,
             false => self.0.options.probe_timeout,
         }
@@ -343,7 +351,7 @@ impl Cluster {
     pub fn set_plan(&self, plan: Arc<Plan>) {
         let mut state = self.0.state.lock();
         let previous_plan = std::mem::replace(&mut state.plan, plan);
-        self.publish_view(&state);
+        self.publish_view(&mut state);
         // Freeing a large plan must not delay probes.
         drop((state, previous_plan));
     }
@@ -353,7 +361,7 @@ impl Cluster {
         let mut state = self.0.state.lock();
         state.deposition_expiry = self.0.runtime.now() + DEPOSITION_RETENTION;
         state.bucket.record_failure();
-        self.publish_view(&state);
+        self.publish_view(&mut state);
     }
 
     pub fn is_draining(&self) -> bool {
@@ -372,7 +380,10 @@ impl Cluster {
     pub fn convert_to_peer_time(&self, id: NodeId, time: Duration) -> Option<Duration> {
         let state = self.0.state.lock();
         let peer = state.peers.get(&id)?;
-        Some((peer.observation.report.monotonic_time? + time).saturating_sub(peer.report_time))
+        Some(
+            (peer.observation.report.monotonic_time? + time)
+                .saturating_sub(peer.observation.report_time),
+        )
     }
 
     /// Sets [`PeerReport::record_rate`] for the next probes.

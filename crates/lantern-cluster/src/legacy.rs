@@ -31,6 +31,7 @@ pub(crate) fn decode_member_list_v1(fields: &[u8]) -> Result<MemberList, Malform
         write_version: 1,
         evicted_zones: BTreeMap::new(),
         forgotten_version: 0,
+        eviction_budget: Default::default(),
         evicted_peers: Vec::new(),
     })
 }

@@ -7,9 +7,8 @@
 //!   start-up and removes itself after a drain. One member writes such changes in batches.
 //! - Every member **probes** every other one. A probe and its reply each carry a [`PeerReport`]
 //!   that names the members which its sender cannot reach.
-//! - A member has **failed** when its links to a majority are broken in either direction, when its
-//!   commits wait for the bucket while that works for its successors, or when it is no longer in the
-//!   list. Only a failed member loses its tenants.
+//! - The [detector](lantern_control::detector) turns those reports into a verdict on each member. Only
+//!   one that has **failed**, or that is no longer in the list, loses its tenants.
 //! - Without a majority, a node **challenges** unreachable members in the list. A live member
 //!   clears the challenge, and one that does not is evicted. So the survivors of a mass failure
 //!   continue, while an isolated node takes nothing from the others.
@@ -19,6 +18,7 @@
 
 mod bucket_health;
 mod cluster;
+mod evictions;
 mod identity;
 mod lease;
 mod legacy;
@@ -40,16 +40,17 @@ mod view;
 mod witness;
 mod write_outage;
 
-pub use bucket_health::{CommitWait, TransferTest};
+pub use bucket_health::CommitWait;
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
 pub use identity::{
     BACKUP_CATALOG_KEY, BACKUP_TIME_KEY, DATABASE_ID_KEY, INCOMPLETE_RESTORE_PREFIX,
     create_database_id, read_database_id, refuse_backup, refuse_incomplete_restore,
     refuse_leftover_objects,
 };
+pub use lantern_control::{NodeId, detector::Verdict, stall::TransferTest};
 pub use lease::MEMBERSHIP_LEASE_WAIT;
 pub use member_list::{
-    MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list, decode_write_version,
+    MEMBER_LIST_KEY, MemberListError, Peer, check_member_list, decode_write_version,
     encode_initial_member_list, is_initial_member_list,
 };
 pub use membership::MAX_DETECTION_TIME;
@@ -63,4 +64,4 @@ pub use planner::{
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, VersionRange};
 pub use transport::{PeerTransport, TransportError, select_connection};
-pub use view::{ClusterView, Health, MemberView};
+pub use view::{ClusterView, FailureExplanation, Health, MemberView};

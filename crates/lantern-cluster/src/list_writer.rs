@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Channel, Cluster, ClusterError, Health, NodeId, Peer,
+    cluster::MIN_LOOP_INTERVAL,
     list_change::ListChange,
     member_list::{MEMBER_LIST_KEY, MemberList},
     probe::ClusterMessage,
@@ -32,7 +33,6 @@ const LIST_WRITER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The expected interval between the first writes of joining nodes that find no list writer.
 const FIRST_WRITE_INTERVAL: Duration = Duration::from_millis(200);
-const LIST_WRITER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A write that is still pending reads the list at this interval.
 const PENDING_WRITE_READ_INTERVAL: Duration = Duration::from_millis(400);
@@ -116,7 +116,7 @@ impl Cluster {
         let rank = 1.0 + self.0.runtime.random_fraction() * (node_count - 1) as f64;
         let wait = async {
             loop {
-                sleep(LIST_WRITER_CHECK_INTERVAL).await;
+                sleep(MIN_LOOP_INTERVAL).await;
                 if let Some(writer) = self.find_list_writer() {
                     return writer;
                 }

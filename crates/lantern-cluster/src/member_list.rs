@@ -1,9 +1,10 @@
 //! The `cluster/members` object and its encoding.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use lantern_api::{NewerFormat, RELEASE_0_4_WRITE_VERSION};
+use lantern_control::{NodeId, budget::EvictionBudget};
 use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
 
@@ -18,29 +19,6 @@ const TAGGED_FORMAT_VERSION: u8 = 3;
 
 /// The maximum length of [`MemberList::evicted_peers`].
 const MAX_EVICTED_PEER_COUNT: usize = 32;
-
-/// Identifies one run of a node process. A restart at the same address gets a new one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u64);
-
-impl NodeId {
-    /// Among the evicted nodes, this stands for whatever a corrupt member list had recorded.
-    pub const LOST_MEMBERS: Self = Self(0);
-
-    /// These bits are a hash of the address, so the evicted ids show how often a host has crashed.
-    const ADDRESS_MASK: u64 = (1 << 16) - 1;
-
-    pub fn new(address: &str, random_bits: u64) -> Self {
-        let hash = twox_hash::XxHash3_64::oneshot(address.as_bytes());
-        Self(random_bits & !Self::ADDRESS_MASK | hash & Self::ADDRESS_MASK)
-    }
-}
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
-    }
-}
 
 /// A node process and the URL that it advertises.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +62,13 @@ pub(crate) struct MemberList {
     /// the only right clock, so each new process probes them once.
     #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Vec::is_empty")]
     pub evicted_peers: Vec<Peer>,
+    /// Empty before write version 6, because release 0.4 would drop it.
+    #[serde(
+        default,
+        with = "lantern_api::tagged_only",
+        skip_serializing_if = "EvictionBudget::is_empty"
+    )]
+    pub eviction_budget: EvictionBudget,
 }
 
 /// Why a stored member list cannot be decoded.
@@ -114,8 +99,7 @@ impl MemberList {
     /// Returns whether two earlier processes at the address of `id` have been evicted since the last
     /// sweep, which follows an eviction by 100 s or more.
     pub fn is_in_crash_loop(&self, id: NodeId) -> bool {
-        let has_same_address = |other: &&NodeId| (other.0 ^ id.0) & NodeId::ADDRESS_MASK == 0;
-        self.evicted_nodes.iter().filter(has_same_address).count() > 1
+        self.evicted_nodes.iter().filter(|other| other.has_same_address_hash(id)).count() > 1
     }
 
     /// Removes the matching members, and keeps their streams and ids for collection.

@@ -7,6 +7,7 @@ use std::{
 
 use futures::future::join_all;
 use lantern_bucket::{Etag, Priority};
+use lantern_control::detector::MAX_SILENCE;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -21,7 +22,7 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The membership task counts its own ticks instead of reading a clock, so that a process which
 /// resumes from a pause evicts nobody before it has probed again.
-const TICK_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A failed member is evicted within 0.5 s. Its takeover does not wait for that, but an isolated
 /// node learns of its failure this way, and the next failure needs a smaller majority.
@@ -33,14 +34,12 @@ const CHALLENGE_DELAY_TICK_COUNT: u32 = 1;
 /// A live member clears its challenge after one poll and one write; it gets 2.5 s.
 const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 10;
 
-/// The longest time from a fault until the takeover starts. That is the case of a challenge: a probe's
-/// interval and timeout of 1.75 s, the challenge's delay and timeout, and a tick for the two writes.
-pub const MAX_DETECTION_TIME: Duration = Duration::from_millis(1750).saturating_add(
-    TICK_INTERVAL.saturating_mul(CHALLENGE_DELAY_TICK_COUNT + CHALLENGE_TIMEOUT_TICK_COUNT + 1),
-);
+/// The longest time from a fault until the takeover starts: a probe's interval and its longest timeout. A
+/// challenge takes as long: the interval, the short timeout, its own delay and timeout, and two writes.
+pub const MAX_DETECTION_TIME: Duration = MAX_SILENCE.saturating_add(TICK_INTERVAL);
 
 /// Every member observes the same failures, so the others wait 1 s longer than the list writer.
-const NON_WRITER_TICK_COUNT: u32 = 4;
+pub(crate) const NON_WRITER_TICK_COUNT: u32 = 4;
 
 /// For each member and reason, the number of consecutive ticks for which the reason has held.
 type TickCounts = BTreeMap<(NodeId, Reason), u32>;
@@ -214,7 +213,7 @@ impl Cluster {
     }
 
     /// Returns the members that have not answered for `probe_timeout`, if the others are no majority.
-    /// Only a challenge can evict them, so it starts before a congested node counts them as unreachable.
+    /// Only a challenge can evict them, so it runs before a congested node counts them as unreachable.
     pub(crate) fn list_silent_members(&self) -> BTreeSet<NodeId> {
         let state = self.0.state.lock();
         let ids = state.list.members.iter().map(|member| member.peer.id);
@@ -292,7 +291,7 @@ impl Cluster {
             let tick_count = tick_count + if has_other_writer { NON_WRITER_TICK_COUNT } else { 0 };
             id != local.id
                 && (view.get_health(id) != Health::Healthy
-                    || (reason == Reason::Unreachable && silent_ids.contains(&id)))
+                    || (reason != Reason::Failed && silent_ids.contains(&id)))
                 && tick_counts.get(&(id, reason)).is_some_and(|count| *count >= tick_count)
         };
         list.evict_members(|member| {

@@ -6,10 +6,14 @@
 
 use std::time::Duration;
 
+use lantern_api::ProbeError;
+use lantern_control::detector::MIN_FAULT_DURATION;
+
 use crate::{Cluster, ClusterOptions, ClusterView, Health, NodeId, member_list::MemberList};
 
 /// What this node has learned about a member since it became unreachable.
 pub(crate) struct Outage {
+    pub probe_error: ProbeError,
     /// A time at which the link was certainly broken already.
     pub start_time: Duration,
     /// The time since the first failed probe was sent. It is counted in timer wake-ups, so it does
@@ -21,8 +25,14 @@ pub(crate) struct Outage {
 }
 
 impl Outage {
-    pub fn new(start_time: Duration, counted_age: Duration) -> Self {
-        Self { start_time, counted_age, is_partition: false, has_blocked_request: false }
+    pub fn new(probe_error: ProbeError, start_time: Duration, counted_age: Duration) -> Self {
+        Self {
+            probe_error,
+            start_time,
+            counted_age,
+            is_partition: false,
+            has_blocked_request: false,
+        }
     }
 
     pub fn is_blocking_clients(&self) -> bool {
@@ -44,12 +54,13 @@ impl Cluster {
     }
 
     /// Returns whether a larger side, if there were one, would have evicted this node by now. Its
-    /// first probe after the partition may take the congested timeout, and so may its write.
+    /// first probe after the partition may take the congested timeout, and its eviction follows.
     fn has_majority_timed_out(&self) -> bool {
         let ClusterOptions { probe_interval, congested_probe_timeout, .. } = self.0.options;
         let state = self.0.state.lock();
         let mut outages = state.peers.values().filter_map(|peer| peer.outage.as_ref());
-        outages.all(|outage| outage.counted_age >= probe_interval + 2 * congested_probe_timeout)
+        let min_age = probe_interval + congested_probe_timeout + MIN_FAULT_DURATION;
+        outages.all(|outage| outage.counted_age >= min_age)
     }
 
     /// Evicts the other sides if this one, which is blocking clients, is large enough. A side with

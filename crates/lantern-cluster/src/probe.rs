@@ -3,6 +3,8 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use lantern_api::ProbeError;
+use lantern_control::{detector::BucketEvidence, stall::MIN_REPORTED_STALL};
 use lantern_runtime::Pool;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -11,8 +13,11 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError, cluster::State,
-    list_change::ListChange, member_list::MemberList, partition::Outage,
+    Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError,
+    cluster::{MIN_LOOP_INTERVAL, State},
+    list_change::ListChange,
+    member_list::MemberList,
+    partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -21,9 +26,6 @@ const MAX_RESET_COUNT: u32 = 3;
 /// The timer wake-ups in one probe timeout, and the number after which a reply shows congestion.
 const WAKE_UP_COUNT: u32 = 10;
 const SLOW_WAKE_UP_COUNT: u32 = 4;
-
-/// The least time between two probes of one peer, however many are requested.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What a node says about itself in every probe and every reply to one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,15 +62,43 @@ pub struct PeerReport {
     /// Whether some writes of its trial have recently succeeded, even if the trial has failed.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub has_timely_writes: bool,
-    /// Whether all of its test writes have failed for seconds, while a peer had timely writes.
+    /// Whether nearly all of its test writes have failed for seconds, while a peer had timely writes.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub has_write_outage: bool,
+    /// The time since it last had a stall, or met a stalled key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_since_stall: Option<Duration>,
+    /// Whether an earlier verdict has made it drop its tenants during the present stall.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_dropped_tenants: bool,
+    /// The longest recent delay of its timers, if it is starved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timer_delay: Option<Duration>,
 }
 
 impl PeerReport {
     /// Returns whether the sender has waited longer than a bucket request normally takes.
     pub(crate) fn has_bucket_stall(&self) -> bool {
-        self.bucket_stall > Duration::from_millis(300)
+        self.bucket_stall > MIN_REPORTED_STALL
+    }
+
+    /// Returns whether the sender has recently [lacked CPU time](lantern_runtime::Runtime::is_starved).
+    pub fn is_starved(&self) -> bool {
+        self.timer_delay.is_some()
+    }
+
+    pub(crate) fn create_bucket_evidence(&self) -> BucketEvidence {
+        BucketEvidence {
+            stall: self.bucket_stall,
+            awaits_download: self.transfer_test.is_some_and(|test| test.includes_download),
+            time_since_success: self.time_since_bucket_success,
+            time_since_stall: self.time_since_stall,
+            uptime: self.bucket_uptime,
+            read_uptime: self.read_uptime,
+            has_timely_writes: self.has_timely_writes,
+            has_write_outage: self.has_write_outage,
+            has_dropped_tenants: self.has_dropped_tenants,
+        }
     }
 }
 
@@ -167,7 +197,7 @@ impl Cluster {
     pub(crate) async fn check_both_directions(&self, peer: &Peer) -> bool {
         let message = ClusterMessage::ProbeSender(self.0.local.clone());
         let reply = self.send_message(&peer.address, Channel::Cluster, &message, &[]);
-        matches!(timeout(self.get_probe_timeout(), reply).await, Ok(Ok((true, _))))
+        matches!(timeout(self.get_probe_timeout(peer.id, false), reply).await, Ok(Ok((true, _))))
     }
 
     fn encode_wall_time(&self) -> Vec<u8> {
@@ -198,6 +228,7 @@ impl Cluster {
             // If this probe fails, the link broke before its reply was due.
             let due_time = self.0.runtime.now() + self.0.options.probe_timeout / WAKE_UP_COUNT;
             let list_version = self.0.state.lock().list.version;
+            let follows_failure = self.has_recent_failure();
             match self.send_probe(&peer, u64::MAX).await {
                 Some(Ok(reply)) if reply.sender == peer.id => {
                     reset_count = 0;
@@ -218,11 +249,16 @@ impl Cluster {
                 }
                 // A timeout, a refused connection, or another process at the same address.
                 reply => {
-                    let age = reply.map_or(self.get_probe_timeout(), |_| Duration::ZERO);
-                    self.record_reachability(peer.id, Some(Outage::new(due_time, age)));
+                    let (error, age) = match reply {
+                        Some(_) => (ProbeError::ConnectionRefused, Duration::ZERO),
+                        None => {
+                            (ProbeError::Timeout, self.get_probe_timeout(peer.id, follows_failure))
+                        }
+                    };
+                    self.record_reachability(peer.id, Some(Outage::new(error, due_time, age)));
                 }
             }
-            sleep(MIN_PROBE_INTERVAL).await;
+            sleep(MIN_LOOP_INTERVAL).await;
             let _ = timeout(self.0.options.probe_interval, probe_request.notified()).await;
         }
     }
@@ -286,7 +322,8 @@ impl Cluster {
         let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &body));
         let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
         let (start_time, mut silent_count) = (self.0.runtime.now(), 0);
-        while step * silent_count < self.get_probe_timeout() {
+        let follows_failure = self.has_recent_failure();
+        while step * silent_count < self.get_probe_timeout(peer.id, follows_failure) {
             if let Ok(reply) = timeout(step, &mut reply).await {
                 self.set_silent(peer.id, false);
                 if reply.is_ok() && silent_count >= SLOW_WAKE_UP_COUNT {

@@ -9,10 +9,9 @@
 //! a tenant to its standby leaves both roles valid. With zones it is mutual for most pairs only,
 //! because each zone skips different hosts.
 
-use crate::HostId;
+pub(crate) use lantern_control::MAX_SUCCESSOR_COUNT;
 
-/// Each successor gets an eighth of the failed node's load.
-pub(crate) const MAX_SUCCESSOR_COUNT: usize = 8;
+use crate::HostId;
 
 /// Returns the successors of `owner` among `candidates`, which must not include it. `describe`
 /// returns the host of a candidate, and whether that is in the zone of `owner`.

@@ -1,35 +1,28 @@
 //! One node's opinion of every member, and the placement decisions that follow from it.
 
+mod explanation;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
 
-use lantern_api::TenantName;
+use lantern_api::{ProbeError, RELEASE_0_5_WRITE_VERSION, TenantName};
+use lantern_control::{
+    budget::EvictionBudget,
+    detector::{EvictionPolicy, MemberEvidence, Verdict, judge_members},
+};
+use lantern_runtime::Timestamp;
 use twox_hash::XxHash3_64;
 
+pub use self::explanation::FailureExplanation;
 use crate::{
-    HostId, NodeId, Peer, PeerReport, Plan, VersionRange,
-    member_list::MemberList,
-    successors::{MAX_SUCCESSOR_COUNT, select_successors},
+    HostId, NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList,
+    successors::select_successors,
 };
 
-/// A node has lost the bucket if its stall has lasted for the first time while the access of most
-/// of its successors has worked for the second. Nodes leave a brown-out at different times, which must not
-/// count against the slower ones.
-const MAJORITY_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(3)];
-
-/// With this longer stall and uptime, one witness is enough. When the bucket degrades for all nodes,
-/// none of them passes its tests for that long. If no request of the stalled node succeeds, a witness
-/// only has to read, since any node that can is better.
-const SINGLE_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(5)];
-
-/// A member's own suspicions count against it once they have lasted for this long while it answers.
-/// Until then they may date from a partition that has healed, or from a pause of this node.
-const MIN_OUTBOUND_OUTAGE: Duration = Duration::from_secs(2);
-
-/// What this node concludes about a member.
+/// What a [`Verdict`] means for routing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     Healthy,
@@ -45,6 +38,11 @@ pub struct MemberView {
     pub peer: Peer,
     pub host: HostId,
     pub health: Health,
+    pub verdict: Verdict,
+    /// The members that cannot reach it, or the witnesses of its stall.
+    pub reporters: Vec<NodeId>,
+    probe_error: Option<ProbeError>,
+    is_challenged: bool,
     /// Whether this node's own probes succeed.
     pub is_reachable: bool,
     /// Whether it has never answered this node, while other members are being restarted.
@@ -78,6 +76,10 @@ impl MemberView {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Observation {
     pub is_unreachable: bool,
+    /// How the first probe of its present outage has failed.
+    pub probe_error: Option<ProbeError>,
+    /// When `report` arrived.
+    pub report_time: Duration,
     pub may_be_restarting: bool,
     pub last_reply_time: Option<Duration>,
     /// Whether another node has recently taken a tenant from it. Known only about this node.
@@ -85,6 +87,22 @@ pub(crate) struct Observation {
     /// How long it has been reachable with its present suspects, counted in timer wake-ups.
     pub suspicion_age: Duration,
     pub report: PeerReport,
+}
+
+impl Observation {
+    fn create_evidence(&self, id: NodeId) -> MemberEvidence<'_> {
+        MemberEvidence {
+            id,
+            is_reachable: !self.is_unreachable,
+            may_be_restarting: self.may_be_restarting,
+            was_deposed: self.was_deposed,
+            report_time: self.report_time,
+            suspects: &self.report.suspects,
+            suspicion_age: self.suspicion_age,
+            is_starved: self.report.is_starved(),
+            bucket: self.report.create_bucket_evidence(),
+        }
+    }
 }
 
 /// An immutable snapshot of the cluster as one node sees it.
@@ -96,6 +114,7 @@ pub struct ClusterView {
     /// Former members that may still be named as the owner of a tenant.
     pub evicted_nodes: Vec<NodeId>,
     evicted_zones: BTreeMap<NodeId, Arc<str>>,
+    eviction_budget: EvictionBudget,
     /// The protocol version that all members write.
     pub write_version: u8,
     /// The latest plan that this node has received.
@@ -103,93 +122,63 @@ pub struct ClusterView {
 }
 
 impl ClusterView {
+    /// The Unix time of `time` is the bucket's.
     pub(crate) fn compute(
         list: &MemberList,
         observe: impl Fn(NodeId) -> Observation,
         plan: Arc<Plan>,
+        time: Timestamp,
     ) -> Self {
         let observations: Vec<_> =
             list.members.iter().map(|member| (member, observe(member.peer.id))).collect();
-        let member_count = observations.len();
-        // Only the members that this node reaches are witnesses.
-        let witnesses: BTreeMap<_, _> = (observations.iter())
-            .filter(|(_, seen)| !seen.is_unreachable)
-            .map(|(member, seen)| (member.peer.id, &seen.report))
-            .collect();
-        let reachable_count = witnesses.len();
-        // A link that is broken in either direction is one vote.
-        let mut vote_counts = BTreeMap::<NodeId, usize>::new();
-        for (member, seen) in &observations {
-            let id = member.peer.id;
-            for suspect in seen.report.suspects.iter().filter(|suspect| **suspect != id) {
-                *vote_counts.entry(*suspect).or_default() += usize::from(!seen.is_unreachable);
-                if seen.suspicion_age >= MIN_OUTBOUND_OUTAGE
-                    && witnesses.get(suspect).is_some_and(|report| !report.suspects.contains(&id))
-                {
-                    *vote_counts.entry(id).or_default() += 1;
-                }
-            }
-        }
-        let bucket_evidence =
-            [MAJORITY_BUCKET_EVIDENCE, SINGLE_BUCKET_EVIDENCE].map(|[min_stall, min_uptime]| {
-                let reports =
-                    witnesses.values().filter(|report| report.bucket_uptime >= min_uptime);
-                (min_stall, min_uptime, reports.count())
-            });
-        let [min_outage, min_read_uptime] = SINGLE_BUCKET_EVIDENCE;
-        let has_reader = witnesses.values().any(|report| report.read_uptime >= min_read_uptime);
+        let evidence = Vec::from_iter(
+            observations.iter().map(|(member, seen)| seen.create_evidence(member.peer.id)),
+        );
+        let deferral = list.eviction_budget.find_deferral(list.members.len(), time.unix_time);
+        let policy = match list.write_version >= RELEASE_0_5_WRITE_VERSION {
+            true => EvictionPolicy::Budgeted { deferral },
+            false => EvictionPolicy::Immediate,
+        };
+        let judgements = judge_members(&evidence, policy, time.monotonic_time);
         // All nodes must choose the same successors, so all must know about slow members.
-        let avoids_slow_members = (witnesses.values())
-            .all(|report| report.is_slow.is_some() || report.sequence_number == 0);
-        let members = observations.iter().map(|(member, observation)| {
-            let (id, report) = (member.peer.id, &observation.report);
-            let vote_count = vote_counts.get(&id).copied().unwrap_or(0);
-            let [majority_witness_count, single_witness_count] =
-                bucket_evidence.map(|(min_stall, min_uptime, witness_count)| {
-                    match !observation.is_unreachable && report.bucket_stall >= min_stall {
-                        true => witness_count - usize::from(report.bucket_uptime >= min_uptime),
-                        false => 0,
-                    }
-                });
-            let has_outage = !observation.is_unreachable
-                && report.bucket_stall.min(report.time_since_bucket_success) >= min_outage;
-            let has_write_outage = !observation.is_unreachable
-                && report.has_write_outage
-                && report.bucket_stall >= min_outage;
-            let has_lost_bucket = majority_witness_count
-                > (member_count - 1).min(MAX_SUCCESSOR_COUNT) / 2
-                || single_witness_count > 0
-                || (has_outage && has_reader)
-                || has_write_outage;
-            // A node in a minority hears no votes, but losing a tenant shows their result.
-            let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
-            let is_suspected = vote_count > member_count / 2;
-            let health = match observation.is_unreachable || is_suspected {
-                true if observation.may_be_restarting => Health::Unreachable,
-                _ if is_suspected || has_lost_bucket || is_outvoted => Health::Failed,
-                true => Health::Unreachable,
-                false => Health::Healthy,
-            };
-            MemberView {
-                peer: member.peer.clone(),
-                host: HostId::from(&member.peer),
-                health,
-                is_reachable: !observation.is_unreachable,
-                may_be_restarting: observation.may_be_restarting,
-                is_in_crash_loop: list.is_in_crash_loop(id),
-                is_slow: avoids_slow_members && report.is_slow == Some(true),
-                last_reply_time: observation.last_reply_time,
-                stream: member.stream.clone(),
-                versions: member.versions,
-                zone: member.zone.clone(),
-                report: observation.report.clone(),
-            }
+        let avoids_slow_members = observations.iter().all(|(_, seen)| {
+            seen.is_unreachable || seen.report.is_slow.is_some() || seen.report.sequence_number == 0
         });
+        let members =
+            observations.iter().zip(judgements).map(|((member, observation), judgement)| {
+                let (id, report) = (member.peer.id, &observation.report);
+                let health = match judgement.verdict {
+                    Verdict::Healthy | Verdict::Deferred(_) | Verdict::Evictable(_) => {
+                        Health::Healthy
+                    }
+                    Verdict::Unreachable => Health::Unreachable,
+                    Verdict::Failed(_) => Health::Failed,
+                };
+                MemberView {
+                    peer: member.peer.clone(),
+                    host: HostId::from(&member.peer),
+                    health,
+                    verdict: judgement.verdict,
+                    reporters: judgement.reporters,
+                    probe_error: observation.probe_error,
+                    is_challenged: member.challenge.is_some(),
+                    is_reachable: !observation.is_unreachable,
+                    may_be_restarting: observation.may_be_restarting,
+                    is_in_crash_loop: list.is_in_crash_loop(id),
+                    is_slow: avoids_slow_members && report.is_slow == Some(true),
+                    last_reply_time: observation.last_reply_time,
+                    stream: member.stream.clone(),
+                    versions: member.versions,
+                    zone: member.zone.clone(),
+                    report: observation.report.clone(),
+                }
+            });
         Self {
             members: members.collect(),
             orphaned_streams: list.orphaned_streams.clone(),
             evicted_nodes: list.evicted_nodes.clone(),
             evicted_zones: list.evicted_zones.clone(),
+            eviction_budget: list.eviction_budget.clone(),
             write_version: list.write_version,
             plan,
         }
@@ -223,6 +212,11 @@ impl ClusterView {
                 None => self.evicted_nodes.contains(&member.peer.id).then_some(member),
             },
         )
+    }
+
+    /// Returns the end of an operator's suspension of evictions, if there is one at `unix_time`.
+    pub fn find_suspension_end(&self, unix_time: Duration) -> Option<Duration> {
+        self.eviction_budget.find_suspension_end(unix_time)
     }
 
     /// Returns whether neither this node nor any node that it reaches can reach `id`.
@@ -425,6 +419,8 @@ fn choose_highest_rank<'a>(key: &str, peers: impl Iterator<Item = &'a Peer>) -> 
 mod tests {
     use super::*;
 
+    const TIME: Timestamp = Timestamp { monotonic_time: Duration::ZERO, unix_time: Duration::ZERO };
+
     fn create_peer(id: u64) -> Peer {
         Peer { id: NodeId(id), address: format!("node{id}").into() }
     }
@@ -438,7 +434,7 @@ mod tests {
             edit(id.0, &mut observation);
             observation
         };
-        ClusterView::compute(&list, observe, Arc::default())
+        ClusterView::compute(&list, observe, Arc::default(), TIME)
     }
 
     #[test]
@@ -513,7 +509,7 @@ mod tests {
             list.set_zone(NodeId(id), &Some((id % 3).to_string().into()));
         }
         let compute_view =
-            |list: &_| ClusterView::compute(list, |_| Observation::default(), Arc::default());
+            |list: &_| ClusterView::compute(list, |_| Observation::default(), Arc::default(), TIME);
         let (view, failed) = (compute_view(&list), create_peer(0));
         list.evict_members(|member| member.peer == failed);
         let later_view = compute_view(&MemberList::decode(&list.encode()).unwrap());

@@ -1,5 +1,7 @@
 //! What one node remembers about failures, stops and takeovers, and how the records of all are joined.
 
+mod details;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,14 +13,14 @@ use lantern_api::{
     ClusterStatus, FailureCause, FailureStatus, NodeState, StoppedNode, TakeoverStatus, TenantName,
 };
 use lantern_bucket::Bucket;
-use lantern_cluster::{Cluster, ClusterView, Health, MemberView, NodeId};
+use lantern_cluster::{Cluster, ClusterView, FailureExplanation, Health, MemberView, NodeId};
 use lantern_runtime::Runtime;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-/// A shorter stall may be a few slow requests.
-pub(crate) const MIN_BUCKET_STALL: Duration = Duration::from_secs(2);
+pub(crate) use self::details::FailureDetails;
+use self::details::{find_pause_ms, log_deferrals};
 
 const RETENTION_MS: u64 = 24 * 3600 * 1000;
 const MAX_FAILURE_COUNT: usize = 20;
@@ -26,9 +28,6 @@ const MAX_STOP_COUNT: usize = 100;
 
 /// Enough for one node to take over every tenant of a cluster of the design size.
 const MAX_TAKEOVER_COUNT: usize = 4096;
-
-/// Keeps the reply times recent, for a member that is evicted before this node suspects it.
-const VIEW_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Two nodes' records of one failure overlap, if their clocks differ by no more than this.
 const MAX_CLOCK_SKEW_MS: u64 = 1000;
@@ -56,6 +55,9 @@ struct FailureRecord {
     takeovers: Vec<TakeoverStatus>,
     #[serde(default, with = "lantern_api::tagged_only")]
     zone: Option<String>,
+    /// Release 0.4 records none.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    details: Option<FailureDetails>,
 }
 
 impl FailureRecord {
@@ -64,6 +66,15 @@ impl FailureRecord {
         self.node_id == other.node_id
             && self.started_at_ms.max(other.started_at_ms)
                 <= self.detected_at_ms.min(other.detected_at_ms) + MAX_CLOCK_SKEW_MS
+    }
+
+    /// Adds what only `other`, a record of the same failure, has observed.
+    fn merge_details(&mut self, other: &Self) {
+        match (&mut self.details, &other.details) {
+            (Some(details), Some(other_details)) => details.merge_details(other_details),
+            (None, other_details) => self.details.clone_from(other_details),
+            (Some(_), None) => {}
+        }
     }
 }
 
@@ -83,6 +94,11 @@ impl MemberEvents {
     pub fn iterate_zones(&mut self) -> impl Iterator<Item = &mut Option<String>> {
         let failure_zones = self.failures.iter_mut().map(|failure| &mut failure.zone);
         failure_zones.chain(self.stops.iter_mut().map(|stop| &mut stop.zone))
+    }
+
+    /// Returns the details of each failure, which the positional encoding omits too.
+    pub fn iterate_details(&mut self) -> impl Iterator<Item = &mut Option<FailureDetails>> {
+        self.failures.iter_mut().map(|failure| &mut failure.details)
     }
 }
 
@@ -144,6 +160,7 @@ impl FailureRecords {
                 Some(failure) => {
                     failure.started_at_ms =
                         observed.started_at_ms.clamp(failure.started_at_ms, failure.detected_at_ms);
+                    failure.merge_details(observed);
                 }
                 None => failures.push(observed.clone()),
             }
@@ -165,6 +182,7 @@ impl FailureRecords {
                     detected_at_ms: start_ms,
                     takeovers: Vec::new(),
                     zone: None,
+                    details: None,
                 });
                 failures.len() - 1
             });
@@ -184,6 +202,7 @@ impl FailureRecords {
                 started_at_ms,
                 detected_at_ms,
                 mut takeovers,
+                details,
                 ..
             } = failure;
             takeovers.sort_by_key(|takeover| Reverse(takeover.outage_ms));
@@ -193,8 +212,11 @@ impl FailureRecords {
                 node,
                 node_id,
                 cause,
+                reason: details.as_ref().map(|details| details.reason),
                 started_at_ms,
                 detected_at_ms,
+                returned_at_ms: details.as_ref().and_then(|details| details.returned_at_ms),
+                evidence: details.map(|details| details.evidence).unwrap_or_default(),
                 takeovers,
                 is_partial,
             }
@@ -231,24 +253,61 @@ impl FailureLog {
         })
     }
 
-    /// Records every other member that fails or stops.
-    pub async fn watch_members(self: Arc<Self>, cluster: Cluster) {
+    /// Records every other member that fails, returns or stops. A view at each `probe_interval` keeps the
+    /// reply times recent, for a member that is evicted before this node suspects it.
+    pub async fn watch_members(self: Arc<Self>, cluster: Cluster, probe_interval: Duration) {
         let mut views = cluster.subscribe_view();
         let mut previous = views.borrow_and_update().clone();
+        let local_id = cluster.get_local().id;
         loop {
-            let _ = timeout(VIEW_SAMPLE_INTERVAL, views.changed()).await;
+            let _ = timeout(probe_interval, views.changed()).await;
             let view = views.borrow_and_update().clone();
             // A node that has itself failed has an outdated view of the others.
-            if view.get_health(cluster.get_local().id) != Health::Failed {
+            if let Some(local) =
+                view.find_member(local_id).filter(|local| local.health != Health::Failed)
+            {
+                if previous.get_health(local_id) == Health::Failed {
+                    let local_pause_ms = find_pause_ms(local);
+                    tracing::info!(local_pause_ms, "this node has returned after its failure");
+                }
                 let members = previous.members.iter();
                 members
                     .filter(|member| has_stopped(member, &view))
                     .for_each(|member| self.record_stop(member));
                 (view.iterate_new_failures(&previous))
                     .filter(|member| !has_stopped(member, &view))
-                    .for_each(|member| self.record_failure(member));
+                    .for_each(|member| self.record_failure(member, view.explain_failure(member)));
+                self.record_returns(&view, local_id);
+                log_deferrals(&view, &previous);
             }
             previous = view;
+        }
+    }
+
+    /// Marks the failures at whose URL a healthy member answers again.
+    fn record_returns(&self, view: &ClusterView, local_id: NodeId) {
+        for failure in &mut self.records.lock().failures {
+            let has_returned = |member: &&MemberView| {
+                *member.peer.address == failure.node
+                    && member.health == Health::Healthy
+                    && (member.last_reply_time.is_some() || member.peer.id == local_id)
+            };
+            if let Some(details) = &mut failure.details
+                && details.returned_at_ms.is_none()
+                && let Some(member) = view.members.iter().find(has_returned)
+            {
+                let is_same_process = member.peer.id.to_string() == failure.node_id;
+                let local_pause_ms = find_pause_ms(member).filter(|_| is_same_process);
+                details.returned_at_ms = Some(self.get_unix_time_ms());
+                details.evidence.local_pause_ms = local_pause_ms;
+                let node = &failure.node;
+                tracing::info!(
+                    node,
+                    is_same_process,
+                    local_pause_ms,
+                    "a failed member has returned"
+                );
+            }
         }
     }
 
@@ -260,12 +319,12 @@ impl FailureLog {
         stops.push_front(StoppedNode { url, stopped_at_ms, zone });
     }
 
-    fn record_failure(&self, member: &MemberView) {
+    fn record_failure(&self, member: &MemberView, explanation: FailureExplanation) {
+        let FailureExplanation { reason, evidence } = explanation;
         let now = self.runtime.now();
-        let (cause, duration) = if member.is_reachable
-            && member.report.bucket_stall >= MIN_BUCKET_STALL
-        {
-            let duration = member.report.bucket_stall.max(member.report.time_since_bucket_success);
+        let (cause, duration) = if let Some(stall_ms) = evidence.stall_ms {
+            let duration =
+                Duration::from_millis(stall_ms).max(member.report.time_since_bucket_success);
             (FailureCause::BucketUnreachable, duration)
         } else {
             (FailureCause::Unresponsive, now.saturating_sub(member.last_reply_time.unwrap_or(now)))
@@ -281,6 +340,7 @@ impl FailureLog {
             detected_at_ms,
             takeovers: Vec::new(),
             zone: member.zone.as_deref().map(str::to_owned),
+            details: Some(FailureDetails { reason, evidence, returned_at_ms: None }),
         });
     }
 
@@ -325,8 +385,9 @@ impl FailureLog {
     pub fn add_member_events(&self, events: MemberEvents) {
         let FailureRecords { failures, stops, .. } = &mut *self.records.lock();
         for failure in events.failures {
-            if !failures.iter().any(|known| known.is_same_failure(&failure)) {
-                failures.push_back(failure);
+            match failures.iter_mut().find(|known| known.is_same_failure(&failure)) {
+                Some(known) => known.merge_details(&failure),
+                None => failures.push_back(failure),
             }
         }
         failures.make_contiguous().sort_by_key(|failure| Reverse(failure.detected_at_ms));

@@ -4,9 +4,13 @@
 use std::{sync::Arc, time::Duration};
 
 use lantern_bucket::{BucketError, CasOutcome, Etag, Priority};
+use lantern_encoding::Encoding;
 use tokio::time::sleep;
 
-use crate::{context::NodeContext, failure_log::MemberEvents};
+use crate::{
+    context::NodeContext,
+    failure_log::{FailureDetails, MemberEvents},
+};
 
 const FAILURES_KEY: &str = "cluster/failures";
 
@@ -50,11 +54,12 @@ async fn store_events(context: &NodeContext) -> Result<CasOutcome, BucketError> 
     bucket.compare_and_swap(FAILURES_KEY, etag.as_ref(), bytes.into(), Priority::Checkpoint).await
 }
 
-/// The zones follow the events, where release 0.4.0 ignores them.
+/// The zones and then the tagged details follow the events, where earlier releases ignore them.
 fn encode_events(mut events: MemberEvents, nonce: u64) -> Vec<u8> {
     let zones = Vec::from_iter(events.iterate_zones().map(Option::take));
-    let mut bytes = postcard::to_extend(&(nonce, events, zones), HEADER.to_vec())
-        .expect("a Vec accepts every write");
+    let details = Vec::from_iter(events.iterate_details().map(Option::take));
+    let prefix = Encoding::Positional.encode_value(HEADER, &(nonce, events, zones), &[]);
+    let mut bytes = Encoding::Tagged.encode_value(&prefix, &details, &[]);
     bytes.extend(compute_checksum(&bytes));
     bytes
 }
@@ -64,8 +69,12 @@ fn decode_events(bytes: &[u8]) -> Option<MemberEvents> {
     let fields = content.strip_prefix(HEADER).filter(|_| *checksum == compute_checksum(content))?;
     let ((_nonce, mut events), suffix) =
         postcard::take_from_bytes::<(u64, MemberEvents)>(fields).ok()?;
-    let stored_zones: Vec<Option<String>> = postcard::from_bytes(suffix).unwrap_or_default();
+    let (stored_zones, suffix) =
+        postcard::take_from_bytes::<Vec<Option<String>>>(suffix).unwrap_or_default();
     events.iterate_zones().zip(stored_zones).for_each(|(zone, stored_zone)| *zone = stored_zone);
+    let stored_details: Vec<Option<FailureDetails>> =
+        Encoding::Tagged.decode_value(suffix).unwrap_or_default();
+    events.iterate_details().zip(stored_details).for_each(|(details, stored)| *details = stored);
     Some(events)
 }
 

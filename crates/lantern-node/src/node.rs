@@ -104,7 +104,10 @@ impl Node {
         });
         runtime.spawn_critical(
             Pool::Io,
-            context.failures.clone().watch_members(context.cluster.clone()),
+            context
+                .failures
+                .clone()
+                .watch_members(context.cluster.clone(), context.options.cluster.probe_interval),
         );
         runtime.spawn_critical(Pool::Io, run_failure_store(context.clone()));
         let admission = Arc::new(Admission::new(context.clone()));

@@ -1,5 +1,6 @@
 //! Assembles the cluster status from the reports of all members.
 
+mod evictions;
 mod verdict;
 mod zone_capacity;
 
@@ -10,14 +11,15 @@ use lantern_api::{
     ClockOffset, ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus,
     StoppedNode, TenantOperation, TenantStatus, UnavailableTenant,
 };
-use lantern_cluster::{Health, MemberView};
+use lantern_cluster::{Health, MemberView, Verdict};
+use lantern_control::detector::MIN_FAULT_DURATION;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::verdict::{ReporterState, compute_verdict};
 use crate::{
     Node,
-    failure_log::{FailureRecords, MIN_BUCKET_STALL},
+    failure_log::FailureRecords,
     message::Message,
     ownership::OpenTenant,
     traffic::{RequestTimer, TrafficCounts},
@@ -90,6 +92,10 @@ impl Node {
                 max_protocol_version: member.versions.max,
                 details,
                 bucket_error_percent,
+                deferred_eviction: match member.verdict {
+                    Verdict::Deferred(reason) => Some(reason),
+                    _ => None,
+                },
             });
         }
         if view.find_member(self.0.context.get_local().id).is_none() {
@@ -98,6 +104,7 @@ impl Node {
         status.nodes.sort_by(|left, right| left.url.cmp(&right.url));
         keep_busiest_tenants(&mut status.busiest_tenants);
         status.unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
+        evictions::add_eviction_state(&mut status, &view);
         status.traffic = traffic.compute_status();
         status.quota_refusals = traffic.list_quota_refusals();
         status.failures = failures.join_records(&status);
@@ -117,7 +124,7 @@ impl Node {
         let reporter = ReporterState {
             broken_link: view.find_broken_link(),
             is_draining: self.0.context.is_draining(),
-            has_bucket_stall: self.0.context.cluster.get_bucket_stall() >= MIN_BUCKET_STALL,
+            has_bucket_stall: self.0.context.cluster.get_bucket_stall() >= MIN_FAULT_DURATION,
         };
         status.warnings.extend(zone_capacity::find_capacity_warning(&status.nodes));
         status.verdict = compute_verdict(&status, reporter);
@@ -170,7 +177,7 @@ impl Node {
             memory_limit_bytes: metrics.memory_limit_bytes,
             bucket_write_count: requests.put + requests.list,
             bucket_read_count: requests.get + requests.head,
-            bucket_stall_ms: (metrics.bucket_stall >= MIN_BUCKET_STALL)
+            bucket_stall_ms: (metrics.bucket_stall >= MIN_FAULT_DURATION)
                 .then_some(metrics.bucket_stall.as_millis() as u64),
         };
         keep_busiest_tenants(&mut tenants);

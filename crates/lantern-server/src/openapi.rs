@@ -4,8 +4,9 @@ use std::{borrow::Cow, collections::BTreeMap};
 
 use lantern_api::{
     COMMIT_BATCH_PATH, ChangesRequest, ClusterStatus, CommitBatchRequest, CommitBatchResponse,
-    ErrorResponse, MULTI_TENANT_QUERY_PATH, MultiTenantRequest, MultiTenantResponse, PurgeOptions,
-    TenantList, TenantName,
+    EVICTION_SUSPENSION_PATH, ErrorResponse, EvictionSuspension, EvictionSuspensionRequest,
+    MULTI_TENANT_QUERY_PATH, MultiTenantRequest, MultiTenantResponse, PurgeOptions, TenantList,
+    TenantName,
 };
 use serde_json::{Value, json};
 use utoipa::{
@@ -154,6 +155,14 @@ pub fn create_openapi_document() -> Value {
             "Needs the scope `read` or `query` for each tenant.",
             SchemaReference::of::<MultiTenantRequest>(),
             SchemaReference::of::<MultiTenantResponse>(),
+        ),
+        (
+            EVICTION_SUSPENSION_PATH,
+            "suspend_evictions",
+            "Suspend or resume the evictions of nodes with a partial failure",
+            "Needs the scope `admin` for all tenants.",
+            SchemaReference::of::<EvictionSuspensionRequest>(),
+            SchemaReference::of::<EvictionSuspension>(),
         ),
     ] {
         let (request, response) = (request.register(&mut schemas), response.register(&mut schemas));

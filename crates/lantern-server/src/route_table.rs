@@ -4,7 +4,8 @@ use std::borrow::Cow;
 
 use axum::http::{HeaderValue, Method};
 use lantern_api::{
-    ApiError, COMMIT_BATCH_PATH, MULTI_TENANT_QUERY_PATH, TenantOperation, abbreviate_text,
+    ApiError, COMMIT_BATCH_PATH, EVICTION_SUSPENSION_PATH, MULTI_TENANT_QUERY_PATH,
+    TenantOperation, abbreviate_text,
 };
 
 use crate::{
@@ -24,6 +25,7 @@ pub(crate) enum Route {
     MultiTenantQuery,
     TenantList,
     Cluster,
+    EvictionSuspension,
     Metrics,
     OpenApi,
     Console(&'static ConsoleFile),
@@ -45,7 +47,7 @@ impl Route {
     pub(crate) fn needs_admin_scope(self) -> bool {
         match self {
             Self::Tenant(route) => route.scope == Scope::Admin || route.name == "copy",
-            _ => matches!(self, Self::Cluster),
+            _ => matches!(self, Self::Cluster | Self::EvictionSuspension),
         }
     }
 
@@ -56,6 +58,7 @@ impl Route {
             Self::MultiTenantQuery => "query_tenants",
             Self::TenantList => "list_tenants",
             Self::Cluster => "get_cluster",
+            Self::EvictionSuspension => "suspend_evictions",
             Self::Metrics => "get_metrics",
             Self::OpenApi => "get_openapi",
             Self::Console(_) => "get_console",
@@ -96,6 +99,7 @@ fn find_route(method: &Method, path: &str) -> Option<Route> {
         (&Method::GET, "/readyz") => Route::Readiness,
         (&Method::GET, "/v1/tenants") => Route::TenantList,
         (&Method::GET, "/v1/cluster") => Route::Cluster,
+        (&Method::POST, EVICTION_SUSPENSION_PATH) => Route::EvictionSuspension,
         (&Method::GET, "/metrics") => Route::Metrics,
         (&Method::GET, "/openapi.json") => Route::OpenApi,
         (&Method::GET, _) => Route::Console(CONSOLE_FILES.iter().find(|file| file.path == path)?),

@@ -14,8 +14,8 @@ use axum::{
 };
 use futures::FutureExt;
 use lantern_api::{
-    ApiError, ErrorCode, RequestConditions, SettingsUpdate, TenantList, TenantName,
-    TenantOperation, abbreviate_text, limits::MAX_REQUEST_BYTES,
+    ApiError, EVICTION_SUSPENSION_PATH, ErrorCode, RequestConditions, SettingsUpdate, TenantList,
+    TenantName, TenantOperation, abbreviate_text, limits::MAX_REQUEST_BYTES,
 };
 use lantern_node::{NodeRequest, RequestTimer};
 use serde::Deserialize;
@@ -26,6 +26,7 @@ use crate::{
     arrival::TrackedBody,
     audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
+    body_accounts::open_token_account,
     commit_batch::execute_batch,
     cors::serve_origin,
     history::{adapt_request, execute_long_poll},
@@ -270,6 +271,15 @@ async fn execute_route(
         Route::Cluster => {
             claims.authorize(Scope::Admin, None)?;
             Ok(create_json_response(&Box::pin(state.node.get_cluster_status()).await))
+        }
+        Route::EvictionSuspension => {
+            claims.authorize(Scope::Admin, None)?;
+            let account = open_token_account(state, &claims, EVICTION_SUSPENSION_PATH);
+            let body = read_body(body, MAX_SETTINGS_BYTES, &account).await?;
+            // The token can expire or be revoked while the body arrives.
+            authenticate(state, request)?;
+            let suspension = state.node.suspend_evictions(lantern_api::parse_request(&body)?);
+            Ok(create_json_response(&Box::pin(suspension).await?))
         }
         // Metrics name no tenant, so a scraper's token needs no scope.
         Route::Metrics => {

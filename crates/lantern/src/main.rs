@@ -10,6 +10,7 @@ mod connection;
 mod deleted_rows;
 #[cfg(feature = "tools")]
 mod dev;
+mod evictions;
 mod output;
 mod process;
 mod query;
@@ -76,6 +77,8 @@ enum Command {
     Copy(TenantCommand<rollback::CopyArguments>),
     /// Show the verdict, the nodes and recent failures; the exit status is 1 if the cluster is down
     Status(status::StatusArguments),
+    /// Keep nodes that still work in part from being evicted, as during a known fault of the bucket
+    SuspendEvictions(evictions::SuspensionArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
     #[cfg(feature = "tools")]
     Bench(lantern_bench::BenchArguments),
@@ -135,6 +138,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Undelete(command) => run_async(command.run(rollback::undelete_tenant)),
         Command::Copy(command) => run_async(command.run(rollback::copy_tenant)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
+        Command::SuspendEvictions(arguments) => run_async(evictions::suspend_evictions(arguments)),
         #[cfg(feature = "tools")]
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
         Command::Verify { location, options } => run_async(async {

@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use lantern_api::{
-    ClusterStatus, FailureCause, FailureStatus, NodeStatus, RequestStatistics, TakeoverStatus,
-    TenantStatus, VerdictLevel,
+    ClusterStatus, FailureCause, FailureStatus, NodeStatus, ProbeError, RequestStatistics,
+    TakeoverStatus, TenantStatus, VerdictLevel,
 };
 
 use crate::{
@@ -102,7 +102,7 @@ fn print_tables(status: &ClusterStatus) -> io::Result<()> {
     )?;
     print_section(
         "Failures",
-        &["started", "node", "cause", "tenants", "longest outage (ms)"],
+        &["started", "node", "cause", "tenants", "longest outage (ms)", "returned", "evidence"],
         &status.failures,
         format_failure,
     )?;
@@ -194,7 +194,25 @@ fn format_failure(failure: &FailureStatus) -> Vec<String> {
         cause.to_owned(),
         format!("{prefix}{}", failure.takeovers.len()),
         format!("{prefix}{outage_ms}"),
+        failure.returned_at_ms.map_or("-".to_owned(), format_unix_time),
+        format_evidence(failure),
     ]
+}
+
+fn format_evidence(FailureStatus { reason, evidence, .. }: &FailureStatus) -> String {
+    let describe_probe = |error| match error {
+        ProbeError::ConnectionRefused => "It refused connections.".to_owned(),
+        ProbeError::Timeout => "Its probes timed out.".to_owned(),
+    };
+    let reporter_count = evidence.reported_by.len();
+    let sentences = [
+        reason.map(|reason| reason.get_description().to_owned()),
+        evidence.probe_error.map(describe_probe),
+        evidence.stall_ms.map(|stall_ms| format!("It had stalled for {stall_ms} ms.")),
+        evidence.local_pause_ms.map(|pause_ms| format!("It was paused for {pause_ms} ms.")),
+        (reporter_count > 0).then(|| format!("Reported by {reporter_count} of the members.")),
+    ];
+    Vec::from_iter(sentences.into_iter().flatten()).join(" ")
 }
 
 fn format_takeover(takeover: &TakeoverStatus) -> Vec<String> {
@@ -213,6 +231,6 @@ fn format_takeover(takeover: &TakeoverStatus) -> Vec<String> {
     cells
 }
 
-fn format_unix_time(milliseconds: u64) -> String {
+pub fn format_unix_time(milliseconds: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(milliseconds)).to_string()
 }

@@ -163,6 +163,12 @@ class BaseClient(ABC):
         """Returns the nodes, the busiest tenants and the recent takeovers."""
         return Call("GET", "/v1/cluster", self.timeout)
 
+    @define_method
+    def suspend_evictions(self, duration_seconds: int) -> Call[dict[str, Any]]:
+        """Suspends the evictions of nodes with a partial failure for `duration_seconds`. 0 resumes them."""
+        body = encode_json({"duration_seconds": duration_seconds})
+        return Call("POST", "/v1/cluster/eviction-suspension", self.timeout, body)
+
     @abstractmethod
     def _create_transport(self) -> None: ...
 

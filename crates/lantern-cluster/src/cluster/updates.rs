@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_runtime::Pool;
+use lantern_control::{budget::RECOVERY_PERIOD, detector::Verdict};
+use lantern_runtime::{Pool, Timestamp};
 use tokio::sync::Notify;
 
-use super::{Cluster, PeerState, RESTART_WINDOW, SILENT_MEMBER_TIMEOUT, State};
+use super::{Cluster, MIN_LOOP_INTERVAL, PeerState, RESTART_WINDOW, SILENT_MEMBER_TIMEOUT, State};
 use crate::{
     ClusterView, NodeId, Peer, PeerReport, member_list::MemberList, partition::Outage,
     view::Observation,
@@ -14,11 +15,6 @@ use crate::{
 /// Further restarts extend [`RESTART_WINDOW`] until this long after this node joined. With an
 /// eviction and a takeover after it, it must stay within the 10 s of refused writes.
 const MAX_RESTART_WAIT: Duration = Duration::from_secs(6);
-/// The least time between two views that reports cause. After the loss of a zone, every member sends
-/// a new report for each failure that it detects.
-const MIN_VIEW_INTERVAL: Duration = Duration::from_millis(10);
-/// A member that answers again this soon after it became unreachable was only slow.
-const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
 impl Cluster {
     pub(crate) fn create_local_report(&self, state: &State) -> PeerReport {
@@ -27,8 +23,9 @@ impl Cluster {
         PeerReport {
             sequence_number: state.report_count,
             suspects: suspects.map(|(id, _)| *id).collect(),
-            bucket_stall: state.bucket.counted_stall,
-            time_since_bucket_success: self.0.bucket.get_health().time_since_success,
+            bucket_stall: state.bucket.meter.get_stall(),
+            time_since_bucket_success: (self.0.bucket.get_health().time_since_success)
+                .min(state.bucket.meter.get_time_since_success()),
             transfer_test: state.bucket.required_test,
             bucket_uptime: state.bucket.witness.measure_uptime(now),
             is_draining: state.is_draining,
@@ -39,6 +36,9 @@ impl Cluster {
             is_slow: Some(state.bucket.is_slow()),
             has_timely_writes: state.bucket.witness.timely_writes.has_recent_successes(now),
             has_write_outage: state.bucket.has_write_outage,
+            time_since_stall: state.bucket.meter.measure_time_since_stall(now),
+            has_dropped_tenants: state.bucket.failed_test.is_some(),
+            timer_delay: self.0.runtime.find_longest_timer_delay(),
         }
     }
 
@@ -48,7 +48,7 @@ impl Cluster {
         state.has_left = true;
         state.list.members.clear();
         state.peers.clear();
-        self.publish_view(&state);
+        self.publish_view(&mut state);
     }
 
     /// Adopts `list` if it is newer and supported, and starts or stops a prober for each changed member.
@@ -84,7 +84,6 @@ impl Cluster {
                 let prober = self.clone().run_prober(member.peer.clone(), probe_request.clone());
                 PeerState {
                     observation: Observation::default(),
-                    report_time: Duration::ZERO,
                     has_replied: false,
                     reported_list_version: 0,
                     outage: None,
@@ -113,7 +112,7 @@ impl Cluster {
                 self.ensure_evicted_peer_prober(&mut state, member.peer);
             }
         }
-        self.publish_view(&state);
+        self.publish_view(&mut state);
     }
 
     pub(crate) fn record_report(&self, sender: NodeId, report: PeerReport) {
@@ -127,7 +126,7 @@ impl Cluster {
             self.0.view_request.notify_one();
         }
         let (suspects, is_draining) = (report.suspects.clone(), report.is_draining);
-        peer.report_time = self.0.runtime.now();
+        peer.observation.report_time = self.0.runtime.now();
         let previous = std::mem::replace(&mut peer.observation.report, report);
         if previous.suspects != suspects {
             peer.observation.suspicion_age = Duration::ZERO;
@@ -145,10 +144,6 @@ impl Cluster {
     pub(crate) fn record_reachability(&self, id: NodeId, outage: Option<Outage>) {
         let is_reachable = outage.is_none();
         let (mut state, now) = (self.0.state.lock(), self.0.runtime.now());
-        state.suspicion_times.retain(|_, time| now - *time < MAX_CONGESTED_ABSENCE);
-        if is_reachable && state.suspicion_times.remove(&id).is_some() {
-            self.record_congestion(&mut state);
-        }
         let Some(peer) = state.peers.get_mut(&id) else { return };
         peer.has_replied |= is_reachable;
         if is_reachable {
@@ -157,10 +152,8 @@ impl Cluster {
         if peer.observation.is_unreachable == is_reachable {
             peer.observation.is_unreachable = !is_reachable;
             peer.observation.suspicion_age = Duration::ZERO;
+            peer.observation.probe_error = outage.as_ref().map(|outage| outage.probe_error);
             peer.outage = outage;
-            if !is_reachable && peer.has_replied {
-                state.suspicion_times.insert(id, now);
-            }
             tracing::info!(node_id = %id, is_reachable, "the reachability of a member changed");
             self.broadcast_report(&mut state);
         }
@@ -171,7 +164,7 @@ impl Cluster {
         self.publish_view(state);
     }
 
-    pub(super) fn publish_view(&self, state: &State) {
+    pub(super) fn publish_view(&self, state: &mut State) {
         let now = self.0.runtime.now();
         let is_awaiting_restarts = now < state.restart_expiry
             && state.join_time.is_none_or(|join_time| now < join_time + MAX_RESTART_WAIT);
@@ -181,19 +174,28 @@ impl Cluster {
                 ..peer.observation.clone()
             },
             None => Observation {
-                is_unreachable: false,
-                may_be_restarting: false,
-                last_reply_time: None,
-                was_deposed: self.0.runtime.now() < state.deposition_expiry,
-                suspicion_age: Duration::ZERO,
+                was_deposed: now < state.deposition_expiry,
+                report_time: now,
                 report: self.create_local_report(state),
+                ..Observation::default()
             },
         };
-        let view = Arc::new(ClusterView::compute(&state.list, observe, state.plan.clone()));
+        let time = Timestamp { monotonic_time: now, unix_time: self.0.bucket.get_store_time() };
+        let view = Arc::new(ClusterView::compute(&state.list, observe, state.plan.clone(), time));
         let has_stall = view.members.iter().any(|member| member.report.has_bucket_stall());
-        self.0
-            .view
-            .send_if_modified(|current| !std::mem::replace(current, view).has_same_routes(current));
+        if view.members.iter().any(|member| matches!(member.verdict, Verdict::Evictable(_))) {
+            self.0.eviction_request.notify_one();
+        }
+        self.0.view.send_if_modified(|current| {
+            let previous = std::mem::replace(current, view);
+            let has_new_routes = !previous.has_same_routes(current);
+            if has_new_routes
+                && current.iterate_new_failures(&previous).any(|member| !member.report.is_draining)
+            {
+                state.recovery_expiry = now + RECOVERY_PERIOD / 4;
+            }
+            has_new_routes
+        });
         if has_stall || state.bucket.needs_own_trials(now) {
             self.0.witness_request.notify_one();
         }
@@ -202,8 +204,8 @@ impl Cluster {
     pub(super) async fn run_view_requests(self) {
         loop {
             self.0.view_request.notified().await;
-            self.publish_view(&self.0.state.lock());
-            tokio::time::sleep(MIN_VIEW_INTERVAL).await;
+            self.publish_view(&mut self.0.state.lock());
+            tokio::time::sleep(MIN_LOOP_INTERVAL).await;
         }
     }
 
@@ -220,7 +222,7 @@ impl Cluster {
                     *age += self.0.options.probe_interval;
                 }
                 self.sample_bucket_health(&mut state);
-                self.publish_view(&state);
+                self.publish_view(&mut state);
             }
             tokio::time::sleep(self.0.options.probe_interval).await;
         }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use lantern_api::TenantName;
-use lantern_cluster::{Cluster, Peer};
+use lantern_cluster::{Cluster, FailureExplanation, Peer};
 use lantern_log::{SealRequest, Slot, SlotReports, StreamId, VerifiedEnd};
 use tokio::time::{sleep, timeout};
 
@@ -65,7 +65,16 @@ impl Ownership {
             for member in view.iterate_new_failures(&previous) {
                 let peer = &member.peer;
                 if !has_stopped(member, &view) {
-                    tracing::warn!(node = &*peer.address, node_id = %peer.id, "a member has failed");
+                    let FailureExplanation { reason, evidence } = view.explain_failure(member);
+                    tracing::warn!(
+                        node = &*peer.address,
+                        node_id = %peer.id,
+                        ?reason,
+                        probe_error = evidence.probe_error.map(tracing::field::debug),
+                        stall_ms = evidence.stall_ms,
+                        reported_by = evidence.reported_by.join(","),
+                        "a member has failed"
+                    );
                 }
                 bucket.prioritize_takeover_reads();
                 let stream = member.stream.as_ref();

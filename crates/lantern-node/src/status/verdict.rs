@@ -188,6 +188,7 @@ mod tests {
             max_protocol_version: 2,
             details: Some(NodeDetails::default()),
             bucket_error_percent: None,
+            deferred_eviction: None,
         };
         let mut status = ClusterStatus { nodes: vec![node], ..ClusterStatus::default() };
         for (rates, level, reason) in [

@@ -38,7 +38,6 @@ fn run_contention(contention: Contention, load_factor: f64) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "known issue: stalled shards fail a node")]
 fn two_stalled_shards_fail_no_node() {
     let duration = Duration::from_secs(8);
     for seed in list_seeds(6) {
@@ -48,28 +47,23 @@ fn two_stalled_shards_fail_no_node() {
         });
         println!("seed {seed}: {outcome:?}");
         assert_no_lasting_overload(&outcome);
-        assert_eq!(outcome.failed_process_count, 0, "known issue: stalled shards fail a node");
+        assert_eq!(outcome.failed_process_count, 0, "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: contention fails a live node")]
 fn contention_fails_only_the_crashed_node_and_no_commit() {
     for seed in list_seeds(3) {
         let outcome = run_contention(Contention::new(NODE_COUNT, seed), 1.0);
         assert_no_lasting_overload(&outcome);
-        assert_eq!(outcome.failed_process_count, 1, "known issue: contention fails a live node");
+        assert_eq!(outcome.failed_process_count, 1, "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: contention delays a commit")]
 fn contention_delays_no_commit_by_over_10_seconds() {
     for seed in list_seeds(3) {
         let latency = run_contention(Contention::new(NODE_COUNT, seed), 1.0).commits.max_latency;
-        assert!(
-            latency < MAX_COMMIT_LATENCY,
-            "known issue: contention delays a commit {latency:?}"
-        );
+        assert!(latency < MAX_COMMIT_LATENCY, "seed {seed}: {latency:?}");
     }
 }

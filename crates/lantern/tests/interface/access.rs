@@ -70,6 +70,11 @@ async fn every_documented_route_enforces_its_scope_and_tenant() {
             }
         }
     }
+    for token in scoped_tokens.iter().map(|(_, token)| token).chain([&foreign_token]) {
+        let (route, body) =
+            ("POST /v1/cluster/eviction-suspension", json!({"duration_seconds": 1}));
+        assert_eq!(call_with_token(&cluster, token, route, body).await.0, 403);
+    }
     assert_eq!(tenant_route_count, 27);
     assert_eq!(
         call_with_token(&cluster, &foreign_token, "GET /v1/cluster", Value::Null).await.0,

@@ -234,7 +234,7 @@ fn owner_whose_large_uploads_hang_is_replaced_unless_all_do() {
 }
 
 /// Starts three nodes, of which the owner of `lab` has taken it over and cached none of its rows. A
-/// pause of another node has made the cluster count as congested, so a stall counts at half its length.
+/// pause of another node has made the cluster count as congested.
 async fn start_with_cold_owner_after_congestion(
     row_bytes: usize,
     seed: u64,

@@ -1,4 +1,4 @@
-//! Faults of one owner that delay commits by over 10 s when several tenants commit steadily. Times
+//! Faults of one owner that must not delay commits by 10 s while several tenants commit steadily. Times
 //! are virtual.
 
 use std::time::Duration;
@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{TestCluster, TestNode, create_options, sleep_seconds};
 
 const MAX_COMMIT_LATENCY: Duration = Duration::from_secs(10);
-/// About three seeds in four fail in each test.
 const SEED_COUNT: u64 = 20;
 const TENANT_COUNT: usize = 9;
 const ROW_COUNT: usize = 200;
@@ -123,11 +122,10 @@ async fn measure_commit(
     }
 }
 
-/// The pause makes the cluster count as congested, so the owner's stall counts at half its length.
+/// The pause makes the cluster count as congested, which must not delay the verdict on a stall.
 /// The patches start with the fault, because earlier ones would cache the rows. The links have
-/// 100 Mbit/s, because only one seed in 40 fails with those of `FaultProfile::STANDARD`.
+/// 100 Mbit/s, which leaves the successors less time than those of `FaultProfile::STANDARD`.
 #[test]
-#[should_panic(expected = "known issue: hanging downloads after congestion")]
 fn busy_owner_with_hanging_downloads_is_replaced_after_congestion() {
     for seed in 0..SEED_COUNT {
         let latency = run_with_seed(seed, async {
@@ -146,15 +144,11 @@ fn busy_owner_with_hanging_downloads_is_replaced_after_congestion() {
             };
             tokio::join!(inject_fault, cold_cluster.measure_max_patch_latency(FAULT_DURATION)).1
         });
-        assert!(
-            latency < MAX_COMMIT_LATENCY,
-            "known issue: hanging downloads after congestion: seed {seed}, latency {latency:?}"
-        );
+        assert!(latency < MAX_COMMIT_LATENCY, "seed {seed}, latency {latency:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: held writes under load on a throttling store")]
 fn busy_owner_with_held_writes_is_replaced_on_a_throttling_store() {
     for seed in 0..SEED_COUNT {
         let latency = run_with_seed(seed, async {
@@ -174,9 +168,6 @@ fn busy_owner_with_held_writes_is_replaced_on_a_throttling_store() {
             let patches = cold_cluster.measure_max_patch_latency(fault_delay + FAULT_DURATION);
             tokio::join!(inject_fault, patches).1
         });
-        assert!(
-            latency < MAX_COMMIT_LATENCY,
-            "known issue: held writes under load on a throttling store: seed {seed}, latency {latency:?}"
-        );
+        assert!(latency < MAX_COMMIT_LATENCY, "seed {seed}, latency {latency:?}");
     }
 }
