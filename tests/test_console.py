@@ -127,15 +127,45 @@ def test_failed_node_stays_listed_with_all_its_tenants(open_console, private_clu
     expect(get_section(page, "Verdict")).to_contain_text(f"DegradedNode {failed_url} has failed")
     assert re.search(rf"{failed_url}\W+failed", run_lantern("status", "--url", console_url))
     failures = get_section(page, "Failures")
-    expect(failures.get_by_role("button")).to_contain_text(f"stopped answering{len(names)} tenantslongest outage")
+    expect(failures.get_by_role("button")).to_contain_text(f"refused connections{len(names)} tenantslongest outage")
+    expect(failures).to_contain_text("Most members could not reach it. It refused connections, as after a crash.")
+    expect(failures).not_to_contain_text("came back")
     assert sorted(failures.get_by_role("link").all_inner_texts()) == names
     failures.get_by_role("link", name=names[0]).click()
-    expect(get_section(page, "History")).to_contain_text(f"{get_host(failed_url)} stopped answering. The outage of")
+    expect(get_section(page, "History")).to_contain_text(f"{get_host(failed_url)} refused connections. The outage of")
     page.go_back()
     (stopped_url,) = set(private_cluster.urls) - {failed_url, console_url}
     os.kill(private_cluster.pids[stopped_url], signal.SIGINT)
     expect(get_node_rows(page, get_host(stopped_url))).to_contain_text("stoppedfor")
     expect(failures.get_by_role("button")).to_contain_text("partial: at least")
+
+
+def test_paused_node_shows_its_pause_and_its_return(open_console, private_cluster):
+    console_url, paused_url, _ = private_cluster.urls
+    page = open_console(console_url)
+    expect(get_node_rows(page, "healthy")).to_have_count(3)
+    private_cluster.pause_node(paused_url)
+    failures = get_section(page, "Failures")
+    expect(failures.get_by_role("button")).to_contain_text(f"{get_host(paused_url)} stopped answering")
+    expect(failures).to_contain_text("Its probes timed out. Reported by")
+    os.kill(private_cluster.pids[paused_url], signal.SIGCONT)
+    expect(failures.get_by_role("button")).to_contain_text(re.compile("was paused for .*came back after"))
+    expect(failures).to_contain_text("It came back on")
+    assert "Its probes timed out. It was paused for" in run_lantern("status", "--url", console_url)
+
+
+def test_suspension_of_evictions_shows_until_it_is_ended(open_console, private_cluster):
+    url = private_cluster.urls[0]
+    page = open_console(url)
+    assert run_lantern("suspend-evictions", "30m", "--url", url).startswith("Evictions are suspended until 2")
+    warning = page.get_by_text("Evictions are suspended for another")
+    expect(warning).to_be_visible()
+    assert "Warning: Evictions are suspended" in run_lantern("status", "--url", url)
+    with Client([url], timeout=TIMEOUT_SECONDS) as client:
+        with pytest.raises(LanternError, match="duration_seconds"):
+            client.suspend_evictions(86_401)
+        assert client.suspend_evictions(0) == {"suspended_until_ms": None}
+    expect(warning).to_have_count(0)
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])

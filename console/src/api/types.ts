@@ -49,12 +49,33 @@ export interface NodeDetails {
   bucket_stall_ms: number | null;
 }
 
+export type FailureReason =
+  | "unreachable"
+  | "no_outbound_links"
+  | "no_bucket_access"
+  | "stall"
+  | "write_outage"
+  | "unanswered_challenge"
+  | "restarted"
+  | "evicted";
+
+export interface FailureEvidence {
+  probe_error: "connection_refused" | "timeout" | null;
+  reported_by: string[];
+  local_pause_ms: number | null;
+  stall_ms: number | null;
+}
+
 export interface Failure {
   node: string;
   node_id: string;
   cause: "unresponsive" | "bucket_unreachable" | "unknown";
+  /** This field, `evidence` and `returned_at_ms` are absent if a node of release 0.4 answers. */
+  reason?: FailureReason | null;
+  evidence?: FailureEvidence;
   started_at_ms: number;
   detected_at_ms: number;
+  returned_at_ms?: number | null;
   takeovers: Takeover[];
   is_partial: boolean;
 }

@@ -1,7 +1,7 @@
 import { Accordion, Badge, Group, Progress, Text } from "@mantine/core";
 import { memo, useState, type ReactNode } from "react";
 
-import type { Failure, Takeover } from "../api/types";
+import type { Failure, FailureReason, Takeover } from "../api/types";
 import { DataTable, type Column } from "../components/DataTable";
 import { EmptyMessage } from "../components/Section";
 import { TenantLink } from "../components/TenantLink";
@@ -13,6 +13,22 @@ const CAUSE_DESCRIPTIONS = {
   unknown: "lost its tenants",
 };
 
+const REASON_DESCRIPTIONS: Record<FailureReason, string> = {
+  unreachable: "Most members could not reach it.",
+  no_outbound_links: "It could not reach most members.",
+  no_bucket_access: "None of its bucket requests succeeded.",
+  stall: "Its commits waited for the bucket, which worked for other members.",
+  write_outage: "Nearly none of its writes succeeded.",
+  unanswered_challenge: "It did not clear its challenge in the member list.",
+  restarted: "Another process started at its address.",
+  evicted: "Another member evicted it.",
+};
+
+const PROBE_ERROR_DESCRIPTIONS = {
+  connection_refused: "It refused connections, as after a crash.",
+  timeout: "Its probes timed out.",
+};
+
 const PHASES: { label: string; color: string; getDurationMs: (takeover: Takeover) => number }[] = [
   { label: "detect", color: "red.4", getDurationMs: (takeover) => takeover.outage_ms - takeover.total_ms },
   { label: "claim", color: "yellow.5", getDurationMs: (takeover) => takeover.claim_ms },
@@ -21,8 +37,22 @@ const PHASES: { label: string; color: string; getDurationMs: (takeover: Takeover
   { label: "open", color: "teal.5", getDurationMs: (takeover) => takeover.open_ms },
 ];
 
-export function describeFailure({ node, cause }: Failure): string {
-  return `${formatHost(node)} ${CAUSE_DESCRIPTIONS[cause]}`;
+export function describeFailure({ node, cause, evidence }: Failure): string {
+  const host = formatHost(node);
+  if (evidence?.local_pause_ms) return `${host} was paused for ${formatDuration(evidence.local_pause_ms)}`;
+  if (evidence?.probe_error === "connection_refused") return `${host} refused connections`;
+  return `${host} ${CAUSE_DESCRIPTIONS[cause]}`;
+}
+
+function describeEvidence({ reason, evidence, returned_at_ms }: Failure): string {
+  const sentences = [
+    reason && REASON_DESCRIPTIONS[reason],
+    evidence?.probe_error && PROBE_ERROR_DESCRIPTIONS[evidence.probe_error],
+    evidence?.stall_ms && `It had stalled for ${formatDuration(evidence.stall_ms)}.`,
+    evidence?.reported_by.length && `Reported by ${evidence.reported_by.map(formatHost).join(", ")}.`,
+    returned_at_ms && `It came back on ${formatTime(returned_at_ms)}.`,
+  ];
+  return sentences.filter(Boolean).join(" ");
 }
 
 /** If no running node saw the failure begin, the outage is only a lower bound. */
@@ -60,12 +90,24 @@ export const FailureList = memo(function FailureList({ failures }: { failures: F
                     {formatDuration(longest.outage_ms)}
                   </Badge>
                 )}
+                {failure.returned_at_ms && (
+                  <Badge variant="light" color="teal">
+                    came back after {formatDuration(failure.returned_at_ms - failure.started_at_ms)}
+                  </Badge>
+                )}
                 <Text size="sm" c="dimmed" ml="auto">
                   {formatTime(failure.started_at_ms)}
                 </Text>
               </Group>
             </Accordion.Control>
-            <Accordion.Panel>{key === expandedKey && <TakeoverTable failure={failure} />}</Accordion.Panel>
+            <Accordion.Panel>
+              {key === expandedKey && (
+                <>
+                  <Text size="sm">{describeEvidence(failure)}</Text>
+                  <TakeoverTable failure={failure} />
+                </>
+              )}
+            </Accordion.Panel>
           </Accordion.Item>
         );
       })}
