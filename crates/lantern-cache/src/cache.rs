@@ -287,6 +287,28 @@ impl Cache {
         self.prefetch_range(object, start.min(end)..end, priority).await
     }
 
+    /// Downloads the payload of an object in as few GETs as possible, unless it has a home on another node.
+    #[lantern_runtime::boxed_future]
+    pub async fn prefetch_payload(
+        &self,
+        object: &ObjectHandle,
+        priority: Priority,
+    ) -> Result<(), CacheError> {
+        let end = self.find_remote_offset(object).unwrap_or(object.size);
+        let Some(offset) = object.payload_offset.filter(|&offset| offset < end) else {
+            return Ok(());
+        };
+        let mut downloads = Vec::new();
+        for start in (offset / PAGE_SIZE * PAGE_SIZE..end).step_by(MAX_COALESCED_SIZE as usize) {
+            downloads.push(self.prefetch_range(
+                object,
+                start..end.min(start + MAX_COALESCED_SIZE),
+                priority,
+            ));
+        }
+        futures::future::try_join_all(downloads).await.map(drop)
+    }
+
     /// Without a writable disk tier, only an object that is small enough to be kept whole in memory
     /// is downloaded.
     fn needs_download(&self, object: &ObjectHandle, range: &Range<u64>) -> bool {

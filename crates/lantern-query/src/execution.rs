@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use fixedbitset::FixedBitSet;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use lantern_api::{
     ApiError, ErrorCode, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName,
 };
@@ -242,6 +242,21 @@ impl<'a> Execution<'a> {
         if self.shards.is_empty() && !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
             self.get_phase_searcher().prefetch_rows(locations, vector_fields).await;
         }
+    }
+
+    /// See [`lantern_run::Run::prefetch_for_dense_reads`]. With shards, nothing is read.
+    pub async fn prefetch_dense_runs(&self, mut locations: Vec<RowLocation>) {
+        let (true, Ok(parts)) = (self.shards.is_empty(), self.snapshot.load_parts().await) else {
+            return;
+        };
+        locations.sort_by_key(|row| row.part_index);
+        let mut downloads = Vec::new();
+        for rows in locations.chunk_by(|left, right| left.part_index == right.part_index) {
+            if let Some(run) = parts[rows[0].part_index].get_data().get_run() {
+                downloads.push(run.prefetch_for_dense_reads(rows[0].ordinal, rows.len()));
+            }
+        }
+        join_all(downloads).await;
     }
 
     /// See [`PartSearcher::get_row_batch_size`].

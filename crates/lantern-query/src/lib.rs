@@ -21,6 +21,7 @@ mod deferred_filter;
 mod diversity;
 mod edges;
 mod execution;
+mod fused_rerank;
 mod fusion;
 mod get;
 mod highlights;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lantern_bucket::Priority;
 use lantern_cache::{BlockRange, BlockSlot, Cache, ObjectHandle, ReadOptions};
 use lantern_index::codec::DecodeError;
@@ -334,6 +335,16 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Downloads the payload of all objects into the cache, at once. Errors are left to later reads.
+    pub(crate) async fn prefetch_payload(&self, priority: Priority) {
+        if let Objects::Bucket { cache, handles } = &self.0.objects {
+            let downloads = Vec::from_iter(
+                handles.iter().map(|handle| cache.prefetch_payload(handle, priority)),
+            );
+            join_all(downloads).await;
+        }
     }
 
     /// Returns the index of the object that holds a block, and the block's range in it.

@@ -8,6 +8,7 @@
 //! the files of their inputs. `file_reuse` decides when a file is copied after all.
 
 mod build;
+mod dense_reads;
 mod directory;
 mod encoding;
 mod file_reuse;

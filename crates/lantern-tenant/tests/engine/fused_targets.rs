@@ -104,6 +104,26 @@ async fn first_page_of_a_hybrid_search_equals_the_exact_one() {
     }
 }
 
+/// The best fused rows then have all vector ranks, so that many candidates are near one of them.
+#[lantern_virtual_time::test]
+async fn cold_hybrid_search_with_a_related_text_reads_no_more_vectors_than_a_warm_one() {
+    let mut collection = Collection::create("cosine").await;
+    for topic in 0..5 {
+        let mut search = create_vector_search(&collection.sample_point(topic), 10);
+        search["text"] = json!({"field": "body", "query": format!("t{topic} w{topic}")});
+        let request = json!({"queries": [search], "explain": true});
+        let successor = collection.owner.take_over().await;
+        std::mem::replace(&mut collection.owner, successor).tenant.stop();
+        let mut counts = Vec::new();
+        for _ in ["cold", "warm"] {
+            let response = collection.owner.query(request.clone()).await.unwrap();
+            counts.push(response.explain.unwrap().counts.unwrap());
+        }
+        assert!(counts[0].bucket_reads > 0 && counts[1].bucket_reads == 0, "{counts:?}");
+        assert_eq!(counts[0].vectors_read, counts[1].vectors_read, "{counts:?}");
+    }
+}
+
 #[lantern_virtual_time::test]
 async fn first_page_of_a_hybrid_search_reads_less_if_no_text_hit_is_near() {
     let (mut collection, mut block_counts) = (Collection::create("cosine").await, [0; 2]);

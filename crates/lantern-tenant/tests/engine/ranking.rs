@@ -491,7 +491,10 @@ async fn diversified_search_only_appends_rows_for_a_larger_limit() {
     let random = &mut StdRng::seed_from_u64(11);
     let owner = create_collection(random, 6000).await;
     for mut search in generate_searches(random) {
-        let plain_rows = find_scores(&owner, &search, 30).await;
+        // Without `diversify`, an approximate hybrid search ranks the rows after the tenth by estimates.
+        let mut exact_search = search.clone();
+        exact_search["vector"]["exact"] = true.into();
+        let plain_rows = find_scores(&owner, &exact_search, 30).await;
         search["diversify"] = json!({"field": "v", "lambda": 0.3, "candidates": 20});
         let rows = find_scores(&owner, &search, 30).await;
         assert_ne!(rows[..20], plain_rows[..20]);
