@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Head | 44 | 0.07 | Every vector, unless a selective filter rejects it first |
 //! | Sign code | 112 | 0.03 | The vectors that their heads do not reject |
-//! | Fine code | 388 | 0.004 | The vectors that their sign codes do not reject |
+//! | Fine code | 388 | 0.002 | The vectors that their sign codes do not reject |
 //!
 //! In a list that is far beyond the threshold, a [`Screen`] of 8 or 16 bytes replaces the heads.
 //!
@@ -17,6 +17,9 @@
 //!   are the *seeds*, which go through the other steps first.
 //! - The matches of the sign codes wait in one queue for all lists and parts, and those with the least
 //!   bounds are refined first.
+//!
+//! Once the threshold is nearly final, refining early saves little, and on an empty cache each refinement
+//! is a round trip. So after [`Cascade::defer_refinement`], matches wait until they would lower it much.
 //!
 //! The cascade reads nothing by itself. Its caller adds lists, and fetches the fine codes of the
 //! matches that it gets. The outcome depends only on the order of those calls.
@@ -43,6 +46,12 @@ const QUEUE_LENGTH_FACTOR: Threshold = Threshold::new(16, 1..=2);
 /// Until the last list has been added, this many matches for each row of the shortlist may stay in the
 /// queue, since later lists may make them unnecessary.
 const DEFERRED_MATCH_FACTOR: usize = 6;
+/// After [`Cascade::defer_refinement`], a queue is full only if it also has this many *promising* matches,
+/// whose estimates are within the threshold, for each row of the shortlist. The factor then doubles, which
+/// bounds the number of refinements among ties.
+const PROMISING_MATCH_FACTOR: Threshold = Threshold::new(4, 1..=2);
+/// Or if it has this many matches, which take 1 MiB.
+const MAX_DEFERRED_QUEUE_LENGTH: Threshold = Threshold::new(65_536, 2..=16);
 /// Records are read once there are this many, so that their loads overlap.
 const RECORD_BATCH_SIZE: usize = 384;
 /// The same for the ordinals of the groups that have passed a screen.
@@ -56,6 +65,7 @@ pub struct FineMatch {
     pub code_address: u32,
     pub ordinal: u32,
     scan_index: u32,
+    position: u32,
     offset: f32,
 }
 
@@ -68,6 +78,7 @@ impl FineMatch {
             code_address: fields.code_address,
             ordinal: scan.codes.get_ordinal(position as usize),
             scan_index,
+            position,
             offset: fields.offset,
         }
     }
@@ -114,6 +125,10 @@ pub struct Cascade<'q> {
     queue: FilterBuffer<SignMatch>,
     /// The number of matches that are refined next. It doubles, so that the selections are few.
     take_count: usize,
+    /// The promising matches since the last refinement.
+    promising_count: usize,
+    /// The multiple of [`PROMISING_MATCH_FACTOR`] that fills the queue, once refinement is deferred.
+    promising_scale: Option<usize>,
 }
 
 impl<'q> Cascade<'q> {
@@ -131,6 +146,8 @@ impl<'q> Cascade<'q> {
             pending_records: FilterBuffer::default(),
             queue: FilterBuffer::default(),
             take_count: limit,
+            promising_count: 0,
+            promising_scale: None,
         }
     }
 
@@ -138,6 +155,11 @@ impl<'q> Cascade<'q> {
     /// positive, and affects only how soon the threshold falls.
     pub fn set_limit(&mut self, limit: usize) {
         (self.limit, self.take_count) = (limit, limit);
+    }
+
+    /// Lets the queue grow while its matches would hardly lower the threshold. Call it after the nearest lists.
+    pub fn defer_refinement(&mut self) {
+        self.promising_scale = Some(1);
     }
 
     /// Returns `key` in the unit of the bounds. A NaN must reject nothing.
@@ -240,8 +262,24 @@ impl<'q> Cascade<'q> {
     /// Whether the caller should refine matches before it adds another list.
     pub fn is_full(&self) -> bool {
         let stored_count = self.stored_groups.len() * size_of::<GroupBounds>() / size_of::<f32>();
+        let is_worthwhile = |scale: usize| {
+            let is_promising =
+                PROMISING_MATCH_FACTOR.is_reached_by(self.promising_count / self.limit / scale);
+            MAX_DEFERRED_QUEUE_LENGTH.is_reached_by(self.queue.length) || is_promising
+        };
         SEED_POOL_FACTOR.is_reached_by(stored_count / self.limit)
-            || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.limit)
+            || self.promising_scale.is_none_or(is_worthwhile)
+                && QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.limit)
+    }
+
+    /// Returns the code address of each match of the part `part_index` that waits in the queue.
+    pub fn list_queued_codes(&mut self, part_index: u32) -> Vec<u32> {
+        let locate_code = |vector: &SignMatch| {
+            let scan = &self.lists[vector.scan_index as usize].scan;
+            (scan.part_index == part_index)
+                .then(|| scan.codes.get_fields(vector.position as usize).code_address)
+        };
+        self.queue.get_elements().iter().filter_map(locate_code).collect()
     }
 
     fn scan_pending_records(&mut self, thresholds: Thresholds) {
@@ -249,6 +287,7 @@ impl<'q> Cascade<'q> {
             let (scan, output) = (&self.lists[scan_index as usize].scan, &mut self.pending_records);
             scan.push_lanes::<true>(scan_index, group_index as usize, lanes, output);
         }
+        let first_match_index = self.queue.length;
         let mut records = &*self.pending_records.get_elements();
         if let Some(list) = self.lists.first() {
             list.scan.prefetch_first_records(records);
@@ -261,6 +300,14 @@ impl<'q> Cascade<'q> {
             records = &records[count..];
         }
         self.pending_records.length = 0;
+        if let Some(list) = self.lists.first() {
+            let deviation_count = list.scan.query.confidence.get_sign_deviation_count();
+            let is_promising = |vector: &&SignMatch| {
+                vector.lower_bound + deviation_count * vector.deviation <= thresholds.restricted
+            };
+            let new_matches = &self.queue.get_elements()[first_match_index..];
+            self.promising_count += new_matches.iter().filter(is_promising).count();
+        }
     }
 
     /// Returns a bound that the seeds for `row_count` rows reach, among the stored groups.
@@ -401,7 +448,11 @@ impl<'q> Cascade<'q> {
             if self.queue.length <= deferred_count {
                 if is_last {
                     self.lists.clear();
+                } else {
+                    self.promising_scale =
+                        self.promising_scale.map(|scale| scale.saturating_mul(2));
                 }
+                self.promising_count = 0;
                 return None;
             }
             self.take_count *= 2;
@@ -436,9 +487,12 @@ impl<'q> Cascade<'q> {
                     );
                     let ListState { scan, fine_query, .. } =
                         &mut self.lists[vector.scan_index as usize];
-                    let query = fine_query
-                        .get_or_insert_with(|| scan.query.prepare_list(&scan.geometry).into());
-                    let (key, deviation) = query.estimate_key(instruction_set, code, vector.offset);
+                    let query = fine_query.get_or_insert_with(|| {
+                        scan.query.prepare_list(&scan.geometry, scan.codes.get_fine_format()).into()
+                    });
+                    let top_bits = scan.codes.get_top_bits(vector.position as usize);
+                    let (key, deviation) =
+                        query.estimate_key(instruction_set, code, top_bits, vector.offset);
                     shortlist.offer_candidate(Candidate {
                         part_index: vector.part_index,
                         ordinal: vector.ordinal,

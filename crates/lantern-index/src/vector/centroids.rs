@@ -64,6 +64,12 @@ impl Centroids {
         Self { length, values, steps, bias_terms, squared_norms }
     }
 
+    /// Returns the centroids at `indexes`, in that order.
+    pub fn select_centroids(&self, indexes: &[usize]) -> Self {
+        let values = indexes.iter().flat_map(|&index| self.get_values(index)).copied().collect();
+        Self::new(self.length, values, indexes.iter().map(|&index| self.steps[index]).collect())
+    }
+
     pub fn get_count(&self) -> usize {
         self.steps.len()
     }

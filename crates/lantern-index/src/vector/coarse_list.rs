@@ -19,7 +19,7 @@
 use lantern_api::Metric;
 
 use super::Quantizer;
-use super::codes::{CHUNK_VECTOR_COUNT, GROUP_SIZE, Lanes};
+use super::codes::{CHUNK_VECTOR_COUNT, FineFormat, GROUP_SIZE, Lanes};
 use super::kernels::{REGISTER_BYTES, Register, SignQuery, get_head_byte_index};
 use super::query::{ROUNDING_ERROR, get_dot_weight};
 use super::simd::dispatch;
@@ -60,6 +60,7 @@ pub(super) struct HeadGroup<'a> {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct CoarseList {
     vector_count: usize,
+    fine_format: FineFormat,
     /// The size of a code.
     code_bytes: usize,
     /// The number of registers in a group.
@@ -82,12 +83,13 @@ impl CoarseList {
     /// and that of a vector in it to the address of the fine code.
     pub fn decode(
         quantizer: &Quantizer,
+        fine_format: FineFormat,
         list_index: usize,
         blocks: &[impl AsRef<[u8]>],
         get_code_address: impl Fn(usize, usize) -> u32,
     ) -> Result<Self, DecodeError> {
         let length = quantizer.transform.get_padded_length();
-        let mut list = Self::copy_codes(length, blocks, get_code_address)?;
+        let mut list = Self::copy_codes(length, fine_format, blocks, get_code_address)?;
         let (centroid, step) = quantizer.centroids.find_centroid(list_index).unwrap_or_default();
         list.fold_offsets(quantizer.get_metric(), centroid, step);
         Ok(list)
@@ -96,6 +98,7 @@ impl CoarseList {
     /// Fills in everything except the folded offsets and the scales of the groups.
     fn copy_codes(
         length: usize,
+        fine_format: FineFormat,
         blocks: &[impl AsRef<[u8]>],
         get_code_address: impl Fn(usize, usize) -> u32,
     ) -> Result<Self, DecodeError> {
@@ -121,6 +124,7 @@ impl CoarseList {
         let record_bytes = code_bytes + RECORD_FIELD_BYTES;
         let mut list = Self {
             vector_count,
+            fine_format,
             code_bytes,
             group_length,
             norm_range: [f32::INFINITY, 0.0],
@@ -229,6 +233,17 @@ impl CoarseList {
 
     pub fn get_vector_count(&self) -> usize {
         self.vector_count
+    }
+
+    pub(super) fn get_fine_format(&self) -> FineFormat {
+        self.fine_format
+    }
+
+    /// Returns the top bits that the fine code of the vector at `position` lacks, if it lacks any.
+    #[inline(always)]
+    pub(super) fn get_top_bits(&self, position: usize) -> Option<&[u8]> {
+        (self.fine_format == FineFormat::FiveBits)
+            .then(|| &self.get_record(position)[..self.code_bytes])
     }
 
     pub(super) fn get_norm_range(&self) -> [f32; 2] {

@@ -6,14 +6,15 @@
 //! The *coarse* block of a chunk has the ordinals and then groups of 16 vectors: their offsets
 //! (the part of a distance that does not depend on the query), their scales, and their sign bits
 //! with the 32-bit words interleaved. Queries scan it as a [`super::CoarseList`].
-//! The *fine* codes have a scale and 4 bits a dimension for each vector.
+//! The *fine* codes have a scale and 4 bits a dimension for each vector: see [`FineFormat`].
 
 use lantern_api::Metric;
 
 use super::centroids::ByteVectors;
 use super::distance::{compute_squared_norm, decode_values};
 use super::simd::{
-    DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
+    DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, find_max_magnitude, fold_lanes,
+    quantize,
 };
 use super::transform::{RotationBuffer, get_normalization};
 use super::{GapTable, ListExtent, NormBounds, Quantizer};
@@ -27,10 +28,32 @@ pub(super) type Lanes = [[u8; 4]; GROUP_SIZE];
 /// The most vectors in a chunk.
 pub const CHUNK_VECTOR_COUNT: usize = 256;
 
-/// A 4-bit level `u` stands for `u - LEVEL_CENTER` steps.
-pub(super) const LEVEL_CENTER: f32 = 7.5;
 /// The step, in standard deviations, of the best uniform 4-bit quantizer of a normal variable.
-pub(super) const FINE_STEP: f32 = 0.3352;
+pub(super) const FOUR_BIT_STEP: f32 = 0.3352;
+
+/// What the four bits of a dimension in a fine code are. The top bit of a level is its sign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FineFormat {
+    /// A whole level, which repeats the bit of the coarse code. The largest values are clamped.
+    #[default]
+    FourBits,
+    /// The low bits of a level whose top bit only the coarse code has. That halves the error. The levels
+    /// span the largest value of each vector, since clamping would give some vectors far larger errors.
+    FiveBits,
+}
+
+impl FineFormat {
+    #[inline(always)]
+    fn get_sign_bit(self) -> usize {
+        if self == Self::FiveBits { 4 } else { 3 }
+    }
+
+    /// A level `u` stands for `u - center` steps.
+    #[inline(always)]
+    pub(super) fn get_level_center(self) -> f32 {
+        f32::from(1u8 << self.get_sign_bit()) - 0.5
+    }
+}
 
 /// The coarse block and the fine codes of up to 256 vectors of one list.
 #[derive(Default)]
@@ -39,7 +62,7 @@ pub struct EncodedChunk {
     pub fine: Vec<u8>,
 }
 
-/// The fine code of a vector that is in no run, under [`Quantizer::for_row_codes`].
+/// The fine code of a vector that is in no run, under [`Quantizer::for_row_codes`] and in [`FineFormat::FourBits`].
 #[derive(Debug)]
 pub struct RowCode {
     pub(super) offset: f32,
@@ -59,8 +82,9 @@ impl RowCode {
                 let factor = get_normalization(metric, vector);
                 buffer
                     .rotate(decode_values(vector).map(|value| (f64::from(value) * factor) as f32));
-                let squared_norm = quantize_residual(&buffer.values, &mut levels);
-                append_fine_code(&buffer.values, squared_norm, &mut levels, &mut code);
+                let format = FineFormat::FourBits;
+                let squared_norm = quantize_residual(format, &buffer.values, &mut levels);
+                append_fine_code(format, &buffer.values, squared_norm, &mut levels, &mut code);
                 (squared_norm, compute_sign_scale(&buffer.values, squared_norm))
             },
         );
@@ -92,12 +116,16 @@ impl RowCode {
     }
 }
 
-/// Writes the 4-bit level of each value and returns the squared norm.
+/// Writes the level of each value and returns the squared norm.
 #[inline(always)]
-fn quantize_residual(residual: &[f32], levels: &mut [u8]) -> f32 {
+fn quantize_residual(format: FineFormat, residual: &[f32], levels: &mut [u8]) -> f32 {
     let squared_norm = compute_dot(residual, residual);
-    let step = FINE_STEP * (squared_norm / residual.len() as f32).sqrt();
-    quantize(residual, 1.0 / step, LEVEL_CENTER, 15.0, levels);
+    let center = format.get_level_center();
+    let step = match format {
+        FineFormat::FourBits => FOUR_BIT_STEP * (squared_norm / residual.len() as f32).sqrt(),
+        FineFormat::FiveBits => find_max_magnitude(residual) / (center + 0.5),
+    };
+    quantize(residual, 1.0 / step, center, 2.0 * center, levels);
     squared_norm
 }
 
@@ -114,12 +142,19 @@ fn compute_sign_scale(residual: &[f32], squared_norm: f32) -> f32 {
 
 /// Appends the scale, then the first half of `levels` in low nibbles and the second in high ones.
 #[inline(always)]
-fn append_fine_code(residual: &[f32], squared_norm: f32, levels: &mut [u8], output: &mut Vec<u8>) {
-    let multiply = |value, level| value * (f32::from(level) - LEVEL_CENTER);
+fn append_fine_code(
+    format: FineFormat,
+    residual: &[f32],
+    squared_norm: f32,
+    levels: &mut [u8],
+    output: &mut Vec<u8>,
+) {
+    let center = format.get_level_center();
+    let multiply = |value, level| value * (f32::from(level) - center);
     let code_dot = fold_lanes(residual, levels, multiply, |sum, term| sum + term);
     let (low, high) = levels.split_at_mut(residual.len() / 2);
     for (low, high) in low.iter_mut().zip(high) {
-        *low |= *high << 4;
+        *low = *low & 15 | *high << 4;
     }
     output.extend(compute_scale(squared_norm, code_dot).to_le_bytes());
     output.extend_from_slice(low);
@@ -169,22 +204,23 @@ impl ListBuffer {
         (&mut group[2..], lane)
     }
 
-    /// Adds the sign code of `residual` to the coarse block, and writes its 4-bit `levels`. Returns
+    /// Adds the sign code of `residual` to the coarse block, and writes its `levels`. Returns
     /// its squared norm.
     #[inline(always)]
     fn push_signs(
         &mut self,
+        format: FineFormat,
         ordinal: u32,
         residual: &[f32],
         offset: Option<f32>,
         levels: &mut [u8],
     ) -> f32 {
-        let squared_norm = quantize_residual(residual, levels);
+        let squared_norm = quantize_residual(format, residual, levels);
         let (offset, scale) =
             (offset.unwrap_or(squared_norm), compute_sign_scale(residual, squared_norm));
         let (words, lane) = self.push_lane(ordinal, offset, scale, levels.len() / 32);
         for (words, levels) in words.iter_mut().zip(levels.as_chunks().0) {
-            words[lane] = extract_bit_plane(levels, 3).to_le_bytes();
+            words[lane] = extract_bit_plane(levels, format.get_sign_bit()).to_le_bytes();
         }
         squared_norm
     }
@@ -193,6 +229,7 @@ impl ListBuffer {
     #[inline(always)]
     fn push_residual(
         &mut self,
+        format: FineFormat,
         ordinal: u32,
         residual: &[f32],
         offset: Option<f32>,
@@ -201,8 +238,8 @@ impl ListBuffer {
         if self.ordinals.len().is_multiple_of(GROUP_SIZE) {
             self.fine.reserve(GROUP_SIZE * (4 + levels.len() / 2));
         }
-        let squared_norm = self.push_signs(ordinal, residual, offset, levels);
-        append_fine_code(residual, squared_norm, levels, &mut self.fine);
+        let squared_norm = self.push_signs(format, ordinal, residual, offset, levels);
+        append_fine_code(format, residual, squared_norm, levels, &mut self.fine);
         if self.ordinals.len() == CHUNK_VECTOR_COUNT {
             self.finish_chunk();
         }
@@ -212,6 +249,7 @@ impl ListBuffer {
 /// Assigns vectors to lists and buffers their codes.
 pub struct ListEncoder<'a> {
     quantizer: &'a Quantizer,
+    fine_format: FineFormat,
     lists: Vec<ListBuffer>,
     buffered_bytes: usize,
     max_squared_norm: f64,
@@ -221,12 +259,20 @@ pub struct ListEncoder<'a> {
 }
 
 impl<'a> ListEncoder<'a> {
-    pub fn new(quantizer: &'a Quantizer) -> Self {
+    pub fn new(quantizer: &'a Quantizer, fine_format: FineFormat) -> Self {
         let lists = (0..quantizer.get_list_count()).map(|_| ListBuffer::default()).collect();
         let extent_count = if quantizer.needs_max_norm() { quantizer.get_list_count() } else { 0 };
         let extents = vec![ListExtent::default(); extent_count];
         let gaps = GapTable::new(quantizer.centroids.get_count());
-        Self { quantizer, lists, buffered_bytes: 0, max_squared_norm: 0.0, extents, gaps }
+        Self {
+            quantizer,
+            fine_format,
+            lists,
+            buffered_bytes: 0,
+            max_squared_norm: 0.0,
+            extents,
+            gaps,
+        }
     }
 
     /// Encodes stored `vectors` of the quantizer's dimension count, which belong to `ordinals`.
@@ -275,6 +321,7 @@ impl<'a> ListEncoder<'a> {
                                 self.max_squared_norm.max(compute_squared_norm(vectors[index]));
                         }
                         self.lists[list_index].push_residual(
+                            self.fine_format,
                             ordinal,
                             residual,
                             offset,
@@ -287,7 +334,7 @@ impl<'a> ListEncoder<'a> {
         self.buffered_bytes += ordinals.len() * (length * 5 / 8 + 16);
     }
 
-    /// Adds the vectors of a stored chunk of the list `list_index`, whose run has the same quantizer.
+    /// Adds the vectors of a stored chunk of the list `list_index`, whose run has the same quantizer and [`FineFormat`].
     /// `new_ordinals` has the new ordinal of each row of that run, or `u32::MAX` if it is dropped.
     /// Returns the number of vectors that are kept.
     pub fn copy_chunk(

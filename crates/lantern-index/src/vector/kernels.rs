@@ -155,28 +155,57 @@ fn sum_selected_values(code: &[Register], planes: &[[[i8; REGISTER_BYTES]; 8]]) 
     sums.iter().fold(0i32, |total, &sum| total.wrapping_add(sum.into()))
 }
 
-/// Returns the dot product of `values` with the 4-bit `levels` of a fine code, whose low nibbles
-/// belong to the first half of `values`.
+/// Returns the dot product of `values` with the `levels` of a fine code, whose low nibbles belong to
+/// the first half of `values`. `top_bits` is a sign code that adds a fifth bit to each level.
 #[inline(always)]
 pub(super) fn multiply_fine_code(
     instruction_set: InstructionSet,
     levels: &[u8],
+    top_bits: Option<&[u8]>,
     values: &[i8],
 ) -> i32 {
     let (low_values, high_values) = values.split_at(values.len() / 2);
+    let top_dot = match top_bits {
+        Some(bits) => 16 * sum_values_at_bits(instruction_set, bits, values),
+        None => 0,
+    };
     #[cfg(target_arch = "x86_64")]
     if instruction_set >= InstructionSet::Avx2 {
         let (low_values, high_values) = (low_values.as_chunks().0, high_values.as_chunks().0);
         // SAFETY: callers get `instruction_set` from `select`, which has detected AVX2.
-        return unsafe { avx2::multiply_fine_code(levels.as_chunks().0, low_values, high_values) };
+        return top_dot
+            + unsafe { avx2::multiply_fine_code(levels.as_chunks().0, low_values, high_values) };
     }
-    let _ = instruction_set;
     let (mut low_dot, mut high_dot) = (0i32, 0i32);
     for ((&level, &low), &high) in levels.iter().zip(low_values).zip(high_values) {
         low_dot = low_dot.wrapping_add(i32::from(level & 15).wrapping_mul(low.into()));
         high_dot = high_dot.wrapping_add(i32::from(level >> 4).wrapping_mul(high.into()));
     }
-    low_dot.wrapping_add(high_dot)
+    top_dot + low_dot + high_dot
+}
+
+/// Sums the `values` whose bits are set in the sign code `bits`. Unlike a [`SignQuery`], it takes
+/// values of any size and in their own order.
+#[inline(always)]
+fn sum_values_at_bits(instruction_set: InstructionSet, bits: &[u8], values: &[i8]) -> i32 {
+    match instruction_set {
+        // SAFETY: callers get `instruction_set` from `select`, which has detected these features.
+        #[cfg(target_arch = "x86_64")]
+        InstructionSet::Avx512 => unsafe { avx512::sum_values_at_bits(bits, values) },
+        // SAFETY: callers get `instruction_set` from `select`, which has detected AVX2.
+        #[cfg(target_arch = "x86_64")]
+        InstructionSet::Avx2 => unsafe { avx2::sum_values_at_bits(bits, values) },
+        InstructionSet::Baseline => {
+            let mut sums = [0i32; 8];
+            for (&byte, values) in bits.iter().zip(values.as_chunks::<8>().0) {
+                for bit in 0..8 {
+                    let term = if byte >> bit & 1 == 1 { values[bit] } else { 0 };
+                    sums[bit] = sums[bit].wrapping_add(term.into());
+                }
+            }
+            sums.iter().sum()
+        }
+    }
 }
 
 /// For each half of each byte of a slice of a head, and each of its 16 patterns, the sum of the magnitudes of
@@ -276,6 +305,22 @@ mod avx512 {
                 terms = _mm512_mask_add_epi8(terms, u64::from_le_bytes(word), terms, values);
             }
             sums = _mm512_dpbusd_epi32(sums, _mm512_set1_epi8(1), terms);
+        }
+        _mm512_reduce_add_epi32(sums)
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+    #[inline]
+    pub fn sum_values_at_bits(bits: &[u8], values: &[i8]) -> i32 {
+        let mut sums = _mm512_setzero_si512();
+        for (&word, &values) in bits.as_chunks().0.iter().zip(values.as_chunks().0) {
+            // SAFETY: both types are 64 bytes without invalid values.
+            let values = unsafe { transmute::<[i8; 64], __m512i>(values) };
+            sums = _mm512_dpbusd_epi32(
+                sums,
+                _mm512_maskz_set1_epi8(u64::from_le_bytes(word), 1),
+                values,
+            );
         }
         _mm512_reduce_add_epi32(sums)
     }
@@ -436,6 +481,24 @@ pub(super) mod avx2 {
                 _mm256_maddubs_epi16(_mm256_and_si256(levels, mask), load_signed(low_values)),
                 _mm256_maddubs_epi16(high_levels, load_signed(high_values)),
             );
+            sums = _mm256_add_epi32(sums, _mm256_madd_epi16(products, _mm256_set1_epi16(1)));
+        }
+        sum_lanes(sums)
+    }
+
+    /// Copies each byte of a word to eight lanes, each of which keeps one of its bits.
+    #[target_feature(enable = "avx2")]
+    #[inline]
+    pub fn sum_values_at_bits(bits: &[u8], values: &[i8]) -> i32 {
+        const ONES: i64 = 0x0101_0101_0101_0101;
+        let byte_indexes = _mm256_setr_epi64x(0, ONES, 2 * ONES, 3 * ONES);
+        let bit_masks = _mm256_set1_epi64x(i64::from_le_bytes([1, 2, 4, 8, 16, 32, 64, 128]));
+        let mut sums = _mm256_setzero_si256();
+        for (&word, values) in bits.as_chunks().0.iter().zip(values.as_chunks().0) {
+            let bytes =
+                _mm256_shuffle_epi8(_mm256_set1_epi32(i32::from_le_bytes(word)), byte_indexes);
+            let factors = _mm256_min_epu8(_mm256_and_si256(bytes, bit_masks), _mm256_set1_epi8(1));
+            let products = _mm256_maddubs_epi16(factors, load_signed(values));
             sums = _mm256_add_epi32(sums, _mm256_madd_epi16(products, _mm256_set1_epi16(1)));
         }
         sum_lanes(sums)

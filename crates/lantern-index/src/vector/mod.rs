@@ -3,7 +3,7 @@
 //! A [`Trainer`] fits a [`Quantizer`] to a run: an origin and, for a large run, the centroids of an
 //! inverted file. A [`ListEncoder`] writes two codes for each vector. A search takes every
 //! list that its [`ListRanking`] cannot prove to be too far. A [`Cascade`] rejects most of their vectors
-//! by the 1-bit codes, and puts the others on a [`Shortlist`] with estimates from the 4-bit codes. The
+//! by the 1-bit codes, and puts the others on a [`Shortlist`] with estimates from the fine codes. The
 //! search reranks that with a [`QueryVector`].
 
 mod cascade;
@@ -33,7 +33,7 @@ mod transform;
 
 pub use cascade::{Cascade, FineMatch};
 pub use coarse_list::CoarseList;
-pub use codes::{CHUNK_VECTOR_COUNT, EncodedChunk, ListEncoder, RowCode};
+pub use codes::{CHUNK_VECTOR_COUNT, EncodedChunk, FineFormat, ListEncoder, RowCode};
 pub use distance::{Confidence, QueryVector};
 pub use extent::{ListExtent, NormBounds};
 pub use gaps::{GapColumn, GapTable};

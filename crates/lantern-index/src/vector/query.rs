@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use lantern_api::Metric;
 
 use super::coarse_list::{RecordFields, get_head_length};
-use super::codes::{FINE_STEP, LEVEL_CENTER, RowCode};
+use super::codes::{FOUR_BIT_STEP, FineFormat, RowCode};
 use super::kernels::{MAX_SIGN_LEVEL, SignQuery, multiply_fine_code};
 use super::ranking::rank_lists;
 use super::simd::{InstructionSet, compute_dot, dispatch, fold_lanes, quantize_symmetrically};
@@ -26,7 +26,11 @@ use crate::prefetch::prefetch;
 /// The standard deviation of an estimated dot product, in units of the code's scale times `|w - c|`.
 /// For signs it is about `sqrt(1 - 2 / pi)`. For fine codes it includes the query's rounding.
 const SIGN_DEVIATION: f32 = 0.61;
-const FINE_DEVIATION: f32 = 0.33;
+const FOUR_BIT_DEVIATION: f32 = 0.33;
+/// No value is clamped, so each errs uniformly within one step, whose deviation is 0.289.
+const FIVE_BIT_DEVIATION: f32 = 0.3;
+/// The step of a code in [`FineFormat::FiveBits`] is rarely below this many standard deviations of its values.
+const MIN_FIVE_BIT_STEP: f32 = 0.125;
 /// A bound allows the worst case of the query's rounding unless the variance of the code's own error is this
 /// many times larger. Near a centroid, the residuals of a tight cluster are mostly the centroid's rounding
 /// error. Their signs can then follow the query's rounding error, so that its terms do not cancel.
@@ -320,7 +324,11 @@ impl<'a> RunQuery<'a> {
 
     /// Prepares the query for the fine codes of one list. It is taken relative to the centroid before
     /// it is rounded, so that the error shrinks with the distance of the two.
-    pub fn prepare_list(&self, geometry: &ListGeometry) -> ListQuery {
+    pub fn prepare_list(&self, geometry: &ListGeometry, format: FineFormat) -> ListQuery {
+        let (code_deviation, code_step) = match format {
+            FineFormat::FourBits => (FOUR_BIT_DEVIATION, FOUR_BIT_STEP),
+            FineFormat::FiveBits => (FIVE_BIT_DEVIATION, MIN_FIVE_BIT_STEP),
+        };
         let (centroids, list_index) = (&self.quantizer.centroids, geometry.list_index as usize);
         dispatch(
             #[inline(always)]
@@ -337,16 +345,17 @@ impl<'a> RunQuery<'a> {
                 let dot_weight = get_dot_weight(self.quantizer.get_metric());
                 let [list_error, residual_error] =
                     self.compute_rounding_errors(geometry.list_index);
-                // The scale of a fine code is about `FINE_STEP * |r| / sqrt(length)`.
+                // The scale of a fine code is about `code_step * |r| / sqrt(length)`.
                 let norm = compute_dot(&residual, &residual).sqrt()
-                    + residual_error / (FINE_DEVIATION * FINE_STEP);
+                    + residual_error / (code_deviation * code_step);
+                let value_sum =
+                    values.iter().fold(0i32, |sum, &value| sum.wrapping_add(value.into()));
                 ListQuery {
                     step: step * dot_weight,
-                    value_sum: values
-                        .iter()
-                        .fold(0i32, |sum, &value| sum.wrapping_add(value.into())),
+                    center_dot: format.get_level_center() * value_sum as f32,
                     values,
-                    norm: norm * dot_weight * self.confidence.get_deviation_factor(),
+                    unit_deviation: code_deviation
+                        * (norm * dot_weight * self.confidence.get_deviation_factor()),
                     list_error,
                     rounding_error: ROUNDING_ERROR * self.confidence.get_deviation_factor(),
                     constant: geometry.constant,
@@ -376,8 +385,10 @@ impl<'a> RunQuery<'a> {
 pub struct ListQuery {
     values: Vec<i8>,
     step: f32,
-    value_sum: i32,
-    norm: f32,
+    /// The product of `values` with the level that stands for zero.
+    center_dot: f32,
+    /// The standard error for a scale of 1.
+    unit_deviation: f32,
     list_error: f32,
     rounding_error: f32,
     constant: f32,
@@ -402,27 +413,29 @@ impl ListQuery {
                 for (index, &(ordinal, row)) in rows.iter().enumerate() {
                     rows.get(index + PREFETCH_DISTANCE).inspect(|(_, row)| prefetch(&*row.code));
                     let (key, deviation) =
-                        self.estimate_key(instruction_set, &row.code, row.offset);
+                        self.estimate_key(instruction_set, &row.code, None, row.offset);
                     shortlist.offer_candidate(Candidate { ordinal, key, deviation, ..template });
                 }
             },
         );
     }
 
-    /// Returns the sort key that a fine `code` gives, and its standard deviation.
+    /// Returns the sort key that a fine `code` gives, and its standard deviation. See
+    /// [`super::CoarseList::get_top_bits`] for `top_bits`.
     #[inline(always)]
     pub(super) fn estimate_key(
         &self,
         instruction_set: InstructionSet,
         code: &[u8],
+        top_bits: Option<&[u8]>,
         offset: f32,
     ) -> (f64, f64) {
         let (scale, levels) = code.split_first_chunk().unwrap_or((&[0; 4], &[]));
-        let dot = multiply_fine_code(instruction_set, levels, &self.values) as f32
-            - LEVEL_CENTER * self.value_sum as f32;
+        let dot = multiply_fine_code(instruction_set, levels, top_bits, &self.values) as f32
+            - self.center_dot;
         let (scale, offset) = (f32::from_le_bytes(*scale), self.offset_weight * offset);
         let estimate = self.constant + offset - scale * self.step * dot;
-        let deviation = FINE_DEVIATION * self.norm * scale
+        let deviation = self.unit_deviation * scale
             + self.rounding_error * (self.constant.abs() + offset.abs())
             + self.list_error;
         (self.key_base + self.key_unit * f64::from(estimate), self.key_unit * f64::from(deviation))

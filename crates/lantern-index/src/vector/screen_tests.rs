@@ -51,7 +51,9 @@ fn screen_rows(
     let scan = ListScan {
         query: &query,
         geometry: query.measure_list(0),
-        codes: Arc::new(CoarseList::decode(&quantizer, 0, &blocks, |_, _| 0).unwrap()),
+        codes: Arc::new(
+            CoarseList::decode(&quantizer, FineFormat::FourBits, 0, &blocks, |_, _| 0).unwrap(),
+        ),
         allowed: &FixedBitSet::new(),
         selection: Selection::Heads,
         part_index: 0,

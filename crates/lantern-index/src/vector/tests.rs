@@ -15,6 +15,11 @@ use crate::codec::{DecodeError, Reader};
 use crate::dispatch::{InstructionSet, MAX_INSTRUCTION_SET};
 
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::Euclidean];
+const FORMATS: [FineFormat; 2] = [FineFormat::FourBits, FineFormat::FiveBits];
+
+fn iterate_metrics_and_formats() -> impl Iterator<Item = (Metric, FineFormat)> {
+    METRICS.into_iter().flat_map(|metric| FORMATS.map(|format| (metric, format)))
+}
 
 fn encode_values(values: impl IntoIterator<Item = f32>) -> Vec<u8> {
     values.into_iter().flat_map(f32::to_le_bytes).collect()
@@ -29,6 +34,7 @@ fn generate_vectors(count: usize, dimension_count: usize, mean: f32, scale: f32)
 
 struct Index {
     quantizer: Quantizer,
+    fine_format: FineFormat,
     lists: Vec<Vec<EncodedChunk>>,
     norm_bounds: NormBounds,
     gap_columns: Vec<Vec<u8>>,
@@ -51,7 +57,13 @@ impl Index {
         let blocks =
             Vec::from_iter(self.lists[list_index as usize].iter().map(|chunk| &chunk.coarse));
         let get_address = |chunk_index, index| (chunk_index * CHUNK_VECTOR_COUNT + index) as u32;
-        CoarseList::decode(&self.quantizer, list_index as usize, &blocks, get_address)
+        CoarseList::decode(
+            &self.quantizer,
+            self.fine_format,
+            list_index as usize,
+            &blocks,
+            get_address,
+        )
     }
 
     fn list_ordinals(&self, list_index: u32) -> Vec<usize> {
@@ -71,6 +83,10 @@ impl Index {
 }
 
 fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> Index {
+    build_index_in_format(metric, FineFormat::FiveBits, vectors)
+}
+
+fn build_index_in_format(metric: Metric, fine_format: FineFormat, vectors: &[Vec<u8>]) -> Index {
     let mut trainer = Trainer::new(metric, vectors[0].len() / 4, vectors.len());
     let [origin_sample, sample]: [Vec<&[u8]>; 2] =
         trainer.get_sample_indexes().map(|indexes| indexes.iter().map(|&i| &*vectors[i]).collect());
@@ -78,7 +94,7 @@ fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> Index {
     trainer.add_sample(&sample);
     while trainer.run_step() {}
     let quantizer = trainer.finish();
-    let mut encoder = ListEncoder::new(&quantizer);
+    let mut encoder = ListEncoder::new(&quantizer, fine_format);
     let ordinals: Vec<u32> = (0..vectors.len() as u32).collect();
     encoder.add_vectors(&ordinals, &vectors.iter().map(Vec::as_slice).collect::<Vec<_>>());
     let lists = (0..quantizer.get_list_count()).map(|index| encoder.take_chunks(index)).collect();
@@ -87,7 +103,13 @@ fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> Index {
     let list_indexes = 0..quantizer.centroids.get_count();
     let gap_columns =
         list_indexes.map(|index| encoder.get_gaps().encode_column(index, &[])).collect();
-    Index { quantizer, lists, norm_bounds: NormBounds { max_norm, list_extents }, gap_columns }
+    Index {
+        quantizer,
+        fine_format,
+        lists,
+        norm_bounds: NormBounds { max_norm, list_extents },
+        gap_columns,
+    }
 }
 
 fn allow_all_rows() -> FixedBitSet {
@@ -164,22 +186,76 @@ fn rows_at_the_same_euclidean_distance_have_the_same_key() {
 
 #[test]
 fn deviations_predict_the_errors_of_estimates() {
-    for metric in METRICS {
+    for (metric, format) in iterate_metrics_and_formats() {
         for (dimension_count, mean, scale) in [(768, 0.0, 1.0), (100, 5.0, 1e30), (900, 1.0, 1e-30)]
         {
             let vectors = generate_vectors(1001, dimension_count, mean, scale);
             let query = QueryVector::new(metric, vectors[1000].clone());
-            let candidates =
-                find_candidates(&build_index(metric, &vectors[..1000]), &query, 1000).unwrap();
+            let candidates = find_candidates(
+                &build_index_in_format(metric, format, &vectors[..1000]),
+                &query,
+                1000,
+            )
+            .unwrap();
             assert_eq!(candidates.len(), 1000);
             let get_error = |candidate: &Candidate| {
                 (candidate.key - query.compute_key(&vectors[candidate.ordinal as usize]))
                     / candidate.deviation
             };
             let variance = candidates.iter().map(|c| get_error(c).powi(2)).sum::<f64>() / 1000.0;
-            assert!((0.6..1.2).contains(&variance), "{metric:?}, {dimension_count}: {variance}");
+            assert!(
+                (0.6..1.2).contains(&variance),
+                "{metric:?}, {format:?}, {dimension_count}: {variance}"
+            );
         }
     }
+}
+
+/// A normal error exceeds four deviations in 6 of 100,000 estimates.
+#[test]
+fn five_bit_codes_have_about_half_the_error_and_as_few_outliers_as_a_normal_one() {
+    let datasets = [
+        generate_vectors(2050, 64, 0.0, 1.0),
+        generate_vectors(2050, 384, 0.5, 1.0),
+        generate_sparse_vectors(2050, 768, 3),
+    ];
+    for vectors in datasets {
+        let (queries, vectors) = vectors.split_at(50);
+        let mut error_sums = Vec::new();
+        for format in FORMATS {
+            let index = build_index_in_format(Metric::Cosine, format, vectors);
+            let mut error_sum = 0.0;
+            let mut outlier_count = 0;
+            for query in queries.iter().map(|bytes| QueryVector::new(Metric::Cosine, bytes.clone()))
+            {
+                for candidate in find_candidates(&index, &query, vectors.len()).unwrap() {
+                    let error =
+                        candidate.key - query.compute_key(&vectors[candidate.ordinal as usize]);
+                    error_sum += error.abs();
+                    outlier_count += usize::from(error.abs() > 4.0 * candidate.deviation);
+                }
+            }
+            assert!(
+                format == FineFormat::FourBits || outlier_count <= 12,
+                "{outlier_count} outliers"
+            );
+            error_sums.push(error_sum);
+        }
+        assert!(error_sums[1] < 0.6 * error_sums[0], "{error_sums:?}");
+    }
+}
+
+#[test]
+fn lists_of_one_cluster_are_adjacent() {
+    const TOPIC_COUNT: usize = 10;
+    let vectors = generate_topic_vectors(20_000, 0..TOPIC_COUNT as u64, 1);
+    let centroids = build_index(Metric::Euclidean, &vectors).quantizer.centroids;
+    let mut distances = vec![0.0; centroids.get_count()];
+    let is_in_new_cluster = |&index: &usize| {
+        centroids.compute_max_distances(index, &mut distances);
+        distances[index - 1] > distances.iter().copied().fold(0.0, f32::max) / 2.0
+    };
+    assert_eq!((1..centroids.get_count()).filter(is_in_new_cluster).count(), TOPIC_COUNT - 1);
 }
 
 #[test]
@@ -524,15 +600,16 @@ fn bounds_contain_the_exact_keys_of_vectors_with_a_large_shared_component() {
                 vector.resize(4 * dimension_count, 0);
                 vector
             }));
-            for metric in METRICS {
-                let index = build_index(metric, &vectors);
+            for (metric, format) in iterate_metrics_and_formats() {
+                let index = build_index_in_format(metric, format, &vectors);
                 let queries = vectors[..3].iter().map(|row| QueryVector::new(metric, row.clone()));
                 let violations = BTreeSet::from_iter(
                     queries.flat_map(|query| find_violated_bounds(&index, &vectors, query)),
                 );
                 if !violations.is_empty() {
-                    failures
-                        .push(format!("{metric:?}, rank {rank}, {component:e}: {violations:?}"));
+                    failures.push(format!(
+                        "{metric:?}, {format:?}, rank {rank}, {component:e}: {violations:?}"
+                    ));
                 }
             }
         }
@@ -557,9 +634,10 @@ fn bounds_contain_the_exact_keys_of_residuals_that_are_perpendicular_to_the_quer
                 })
             }));
             let query = encode_values((0..dimension_count).map(|index| f32::from(index == 0)));
-            let (index, query) =
-                (build_index(Metric::Dot, &vectors), QueryVector::new(Metric::Dot, query));
-            let violations = find_violated_bounds(&index, &vectors, query);
+            let violations = BTreeSet::from_iter(FORMATS.into_iter().flat_map(|format| {
+                let index = build_index_in_format(Metric::Dot, format, &vectors);
+                find_violated_bounds(&index, &vectors, QueryVector::new(Metric::Dot, query.clone()))
+            }));
             if !violations.is_empty() {
                 failures
                     .push(format!("{count} x {dimension_count}, {component:e}: {violations:?}"));
@@ -606,7 +684,10 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
             let mut refined_count = 0;
             for rows in (0..).zip(&codes).collect::<Vec<_>>().chunks(50) {
                 let blocks = [RowCode::encode_coarse_block(rows).unwrap()];
-                let list = Arc::new(CoarseList::decode(&quantizer, 0, &blocks, |_, _| 0).unwrap());
+                let list = Arc::new(
+                    CoarseList::decode(&quantizer, FineFormat::FourBits, 0, &blocks, |_, _| 0)
+                        .unwrap(),
+                );
                 let (query, geometry) = (&queries[0], queries[0].measure_list(0));
                 let scan = ListScan {
                     query,
@@ -659,7 +740,7 @@ proptest! {
         length: prop::sample::Index,
     ) {
         let vectors = generate_vectors(40, 5, 0.0, 1.0);
-        let Index { quantizer, mut lists, norm_bounds, gap_columns } = build_index(Metric::Dot, &vectors);
+        let Index { quantizer, fine_format, mut lists, norm_bounds, gap_columns } = build_index(Metric::Dot, &vectors);
         let mut header = Vec::new();
         quantizer.encode(&mut header);
         prop_assert_eq!(&Quantizer::decode(&mut Reader::new(&header))?, &quantizer);
@@ -670,7 +751,7 @@ proptest! {
             *index.get_mut(blocks[usize::from(byte % 3)]) = byte;
         }
         let quantizer = Quantizer::decode(&mut Reader::new(&header)).unwrap_or(quantizer);
-        let index = Index { quantizer, lists, norm_bounds, gap_columns };
+        let index = Index { quantizer, fine_format, lists, norm_bounds, gap_columns };
         let found = find_candidates(&index, &QueryVector::new(Metric::Dot, vectors[0].clone()), 5);
         prop_assert!(found.iter().flatten().all(|candidate| !candidate.key.is_nan()));
     }
@@ -726,7 +807,8 @@ fn copied_codes_equal_those_of_the_remaining_vectors() {
         let new_ordinals =
             (0..vector_count as u32).map(|old| if old % 3 == 0 { u32::MAX } else { 2 * old });
         let new_ordinals = Vec::from_iter(new_ordinals);
-        let [mut copied, mut encoded] = [(); 2].map(|()| ListEncoder::new(&index.quantizer));
+        let [mut copied, mut encoded] =
+            [(); 2].map(|()| ListEncoder::new(&index.quantizer, index.fine_format));
         for (&ordinal, vector) in new_ordinals.iter().zip(&vectors) {
             if ordinal != u32::MAX {
                 encoded.add_vectors(&[ordinal], &[vector]);

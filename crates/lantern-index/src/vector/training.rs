@@ -1,4 +1,7 @@
 //! Fits a [`Quantizer`] to a sample of a run's vectors with k-means.
+//!
+//! It then orders the lists so that each has the nearest remaining centroid to the one before it. Lists are
+//! stored in that order, so the codes that one query needs share more GETs.
 
 use lantern_api::Metric;
 use lantern_threshold::Threshold;
@@ -20,6 +23,8 @@ const ITERATION_COUNT: usize = 8;
 pub(super) const ORIGIN_SAMPLE_COUNT: usize = 32;
 /// The number of vectors that one step of training assigns.
 const STEP_VECTOR_COUNT: usize = 128;
+/// The number of lists that one step orders.
+const STEP_LIST_COUNT: usize = 16;
 
 /// Add the vectors that [`Trainer::get_sample_indexes`] names, call [`Trainer::run_step`] until it
 /// returns false, then [`Trainer::finish`].
@@ -34,6 +39,9 @@ pub struct Trainer {
     /// The nearest centroid of each sample vector that the current iteration has reached.
     assignments: Vec<u32>,
     iteration_count: usize,
+    /// A permutation of the lists, of which the first `ordered_count` are final.
+    list_order: Vec<usize>,
+    ordered_count: usize,
 }
 
 /// Maps `index` to a fixed pseudo-random number below `bound`.
@@ -62,16 +70,19 @@ pub fn select_sample_indexes(sample_count: usize, vector_count: usize) -> Vec<us
 
 impl Trainer {
     pub fn new(metric: Metric, dimension_count: usize, vector_count: usize) -> Self {
+        let list_count = select_centroid_count(vector_count);
         Self {
             metric,
             dimension_count,
             vector_count,
-            list_count: select_centroid_count(vector_count),
+            list_count,
             transform: None,
             sample: ByteVectors::default(),
             centroids: Centroids::default(),
             assignments: Vec::new(),
             iteration_count: 0,
+            list_order: (0..list_count).collect(),
+            ordered_count: 1,
         }
     }
 
@@ -110,8 +121,10 @@ impl Trainer {
     /// Does about a millisecond of training. Returns false if none was left.
     pub fn run_step(&mut self) -> bool {
         let sample_count = self.sample.steps.len();
-        if sample_count == 0 || self.iteration_count == ITERATION_COUNT {
+        if sample_count == 0 {
             return false;
+        } else if self.iteration_count == ITERATION_COUNT {
+            return self.order_next_lists();
         }
         let start = self.assignments.len();
         if self.iteration_count > 0 && start < sample_count {
@@ -119,6 +132,30 @@ impl Trainer {
             self.centroids.assign_vectors(&self.sample, indexes, &mut self.assignments);
         } else {
             self.update_centroids();
+        }
+        true
+    }
+
+    /// Extends the order of the lists, and applies it once it is complete. Returns false if it was.
+    fn order_next_lists(&mut self) -> bool {
+        let end = self.list_count.min(self.ordered_count + STEP_LIST_COUNT);
+        if self.ordered_count == end {
+            return false;
+        }
+        let mut distances = vec![0.0; self.list_count];
+        for position in self.ordered_count..end {
+            let previous_index = self.list_order[position - 1];
+            dispatch(
+                #[inline(always)]
+                || self.centroids.compute_max_distances(previous_index, &mut distances),
+            );
+            let get_distance = |&other: &usize| distances[self.list_order[other]].abs().to_bits();
+            let nearest = (position..self.list_count).min_by_key(get_distance).unwrap_or(position);
+            self.list_order.swap(position, nearest);
+        }
+        self.ordered_count = end;
+        if end == self.list_count {
+            self.centroids = self.centroids.select_centroids(&self.list_order);
         }
         true
     }

@@ -4,7 +4,8 @@
 //! threshold. The second round scans all other lists, except those that provably have no row within it.
 //!
 //! A round is divided into *steps*, which bound the codes that are held at once. A step loads its lists
-//! from all runs at once, so a cold one takes one round trip and a warm one waits for nothing.
+//! from all runs at once, and then the fine codes of their matches. So a cold one usually takes two round
+//! trips, and a warm one waits for nothing.
 //! Thresholds depend on the order of the scan, so what is cached never changes that order.
 
 use std::cmp::Reverse;
@@ -15,6 +16,7 @@ use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
     Candidate, Cascade, CoarseList, FineMatch, ListScan, Quantizer, RunQuery, Screen, Shortlist,
 };
+use lantern_run::vector::MissingPages;
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, VectorField};
 use lantern_scheduler::{Counter, StageTimer, yield_if_due};
 use lantern_snapshot::RowLocation;
@@ -200,7 +202,9 @@ pub(super) async fn scan_codes(
     scan.scan_lists(lists).await?;
     scan.scan_round().await?;
     let first_round_code_count = scan.scanned_code_count;
-    scan.runs.iter_mut().for_each(RunScan::plan_second_round);
+    let threshold = scan.shortlist.get_threshold();
+    scan.runs.iter_mut().for_each(|run| run.plan_second_round(threshold));
+    scan.cascade.defer_refinement();
     scan.scan_round().await?;
     Counter::CoarseCodes.add_count(scan.scanned_code_count);
     let stored_code_count: usize = indexes.iter().map(|(_, index)| index.get_vector_count()).sum();
@@ -231,7 +235,12 @@ impl<'a> CodeScan<'a> {
                 loads.push(Box::pin(run.load_lists()));
             }
         }
-        try_join_all(loads).await.map(drop)
+        if !loads.is_empty() {
+            try_join_all(loads).await?;
+            let mut byte_count = 0;
+            self.runs.iter().for_each(|run| run.prefetch_next_step(&mut byte_count));
+        }
+        Ok(())
     }
 
     fn take_lists(&mut self) -> Vec<PendingList<'a>> {
@@ -301,33 +310,23 @@ impl<'a> CodeScan<'a> {
         Counter::FineCodes.add_count(matches.len());
         let Self { runs, memory_parts, cascade, shortlist, .. } = self;
         let shortlist = output.unwrap_or(shortlist);
-        let mut refine = |matches: &[FineMatch], codes: &[&[u8]]| {
-            cascade.refine_matches(matches, codes, shortlist)
-        };
         for part in &*memory_parts {
             let matches = select_part_matches(matches, part.allowed.part_index);
             if !matches.is_empty() {
-                refine(matches, &part.get_fine_codes(matches));
+                cascade.refine_matches(matches, &part.get_fine_codes(matches), shortlist);
             }
         }
         // The shortlist does not depend on the order of these offers.
-        let mut cold_runs = Vec::new();
-        for run in &mut *runs {
-            let matches = select_part_matches(matches, run.get_part_index());
-            if !matches.is_empty()
-                && !run.visit_fine_codes(matches, |codes| refine(matches, codes))?
-            {
-                cold_runs.push((run, matches));
+        let mut cold_run_indexes = Vec::new();
+        for (run_index, run) in runs.iter().enumerate() {
+            if !refine_run_matches(run, matches, cascade, shortlist)? {
+                cold_run_indexes.push(run_index);
             }
         }
-        if !cold_runs.is_empty() {
-            let mut loads = Vec::new();
-            for (run, matches) in &mut cold_runs {
-                loads.push(Box::pin(run.load_fine_codes(matches)));
-            }
-            try_join_all(loads).await?;
-            for (run, matches) in cold_runs {
-                let is_loaded = run.visit_fine_codes(matches, |codes| refine(matches, codes))?;
+        if !cold_run_indexes.is_empty() {
+            Box::pin(load_fine_codes(runs, &cold_run_indexes, matches, cascade)).await?;
+            for run_index in cold_run_indexes {
+                let is_loaded = refine_run_matches(&runs[run_index], matches, cascade, shortlist)?;
                 assert!(is_loaded, "a run holds the pages that it has loaded");
             }
         }
@@ -336,6 +335,48 @@ impl<'a> CodeScan<'a> {
         }
         Ok(())
     }
+}
+
+/// Offers those of `matches` that belong to `run` and returns true, unless a fine code is not in memory.
+fn refine_run_matches(
+    run: &RunScan,
+    matches: &[FineMatch],
+    cascade: &mut Cascade,
+    shortlist: &mut Shortlist,
+) -> Result<bool, RunError> {
+    match select_part_matches(matches, run.get_part_index()) {
+        [] => Ok(true),
+        matches => {
+            run.visit_fine_codes(matches, |codes| cascade.refine_matches(matches, codes, shortlist))
+        }
+    }
+}
+
+/// Loads the fine codes of `matches` for the `runs` at `cold_run_indexes`. If that needs the bucket, the same
+/// round trip downloads those of the queued matches of all runs.
+async fn load_fine_codes(
+    runs: &mut [RunScan<'_>],
+    cold_run_indexes: &[usize],
+    matches: &[FineMatch],
+    cascade: &mut Cascade<'_>,
+) -> Result<(), RunError> {
+    let mut all_pages = Vec::from_iter(runs.iter().map(|_| MissingPages::default()));
+    let mut needs_download = false;
+    for &run_index in cold_run_indexes {
+        let run = &mut runs[run_index];
+        let pages = run.find_missing_pages(select_part_matches(matches, run.get_part_index()))?;
+        needs_download = needs_download || run.needs_download(&pages);
+        all_pages[run_index] = pages;
+    }
+    let mut loads = Vec::new();
+    for (run_index, (run, pages)) in runs.iter_mut().zip(all_pages).enumerate() {
+        let upcoming_codes =
+            needs_download.then(|| cascade.list_queued_codes(run.get_part_index()));
+        if needs_download || cold_run_indexes.contains(&run_index) {
+            loads.push(run.load_pages(pages, upcoming_codes));
+        }
+    }
+    try_join_all(loads).await.map(drop)
 }
 
 /// Returns the range of `matches`, which are sorted by part, that belongs to `part_index`.

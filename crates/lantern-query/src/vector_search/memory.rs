@@ -2,7 +2,7 @@
 
 use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
-    Candidate, FineMatch, ListQuery, ListScan, RowCode, RunQuery, Selection, Shortlist,
+    Candidate, FineFormat, FineMatch, ListQuery, ListScan, RowCode, RunQuery, Selection, Shortlist,
 };
 use lantern_run::{MemoryPart, TenantSchema, VectorField};
 use lantern_scheduler::Counter;
@@ -60,7 +60,8 @@ impl<'a> MemoryScan<'a> {
         if !ordinals.is_empty() {
             let template =
                 Candidate { part_index: self.allowed.part_index, ..Candidate::default() };
-            let prepare_query = || self.query.prepare_list(&self.query.measure_list(0));
+            let prepare_query =
+                || self.query.prepare_list(&self.query.measure_list(0), FineFormat::FourBits);
             let fine_query = fine_query.get_or_insert_with(prepare_query);
             let codes = self.find_codes(ordinals);
             Counter::FineCodes.add_count(codes.len());

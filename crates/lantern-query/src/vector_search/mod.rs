@@ -7,6 +7,7 @@ mod codes;
 mod exact;
 mod memory;
 mod run_scan;
+mod steps;
 mod targets;
 
 use fixedbitset::FixedBitSet;

@@ -8,22 +8,23 @@ use lantern_index::vector::{
     AllowedPositions, CoarseList, FineMatch, GapColumn, ListRanking, ListScan, NormBounds,
     QueryVector, RowPositions, RunQuery, Selection,
 };
-use lantern_run::vector::{CodeLocation, LoadedPages, VectorIndex};
+use lantern_run::vector::{CodeLocation, LoadedPages, MissingPages, VectorIndex};
 use lantern_run::{QUERY_READ_OPTIONS, Run, RunError, VectorField};
 use lantern_threshold::Threshold;
 
 use super::codes::{AllowedRows, PendingList};
-
-/// The stored codes of all runs that one step covers. It holds those that it downloads.
-const MAX_STEP_BYTES: Threshold = Threshold::new(48 << 20, 1..=1024);
+use super::steps::{MAX_STEP_BYTES, PlannedList, take_step_lists};
 
 /// These three size the first round. They affect only how low the threshold is at which the second round
 /// starts. The round scans at least this many lists.
-const MIN_LIST_COUNT: f64 = 8.0;
+const MIN_LIST_COUNT: Threshold = Threshold::new(8, 1..=2);
 /// A run with less than this share of the allowed rows starts with fewer lists.
 const FULL_MINIMUM_SHARE: f64 = 0.25;
 /// The round expects this many allowed rows for each row of the result.
 const FIRST_ROUND_OVERSAMPLING: usize = 4;
+
+/// [`RunScan::count_near_rows`] looks at one in this many lists.
+const NEAR_LIST_DIVISOR: usize = 64;
 
 /// Converting one allowed row to its run position costs as much as testing this many ordinals.
 const CONVERSION_COST_RATIO: usize = 3;
@@ -34,8 +35,9 @@ pub(super) struct RunScan<'a> {
     allowed: AllowedRows<'a>,
     query: &'a RunQuery<'a>,
     ranking: ListRanking<'a>,
-    /// The ranks that the current round has yet to scan.
-    pending_ranks: Range<usize>,
+    first_round_list_count: usize,
+    /// The lists that the current round has yet to scan.
+    pending_lists: Vec<PlannedList>,
     step: Step,
     /// These three serve only a sparse scan: see [`Self::convert_filter`].
     scanned_vector_count: usize,
@@ -46,8 +48,7 @@ pub(super) struct RunScan<'a> {
 /// The lists of one run in the current step.
 #[derive(Default)]
 struct Step {
-    /// The rank and the [`PendingList::min_key`] of each list.
-    ranks: Vec<(usize, f64)>,
+    planned_lists: Vec<PlannedList>,
     list_indexes: Vec<u32>,
     /// The codes of each list, until they are taken.
     lists: Vec<Option<Arc<CoarseList>>>,
@@ -59,7 +60,10 @@ impl Step {
         let mut missing_lists = Vec::from_iter(self.list_indexes.iter().zip(&mut self.lists));
         missing_lists.retain(|(_, list)| list.is_none());
         let list_indexes = Vec::from_iter(missing_lists.iter().map(|&(&list_index, _)| list_index));
-        let blocks = index.read_coarse_blocks(run, &list_indexes, &mut self.loaded_pages).await?;
+        let are_nearest = self.planned_lists.first().is_some_and(|list| list.rank == 0);
+        let blocks = index
+            .read_coarse_blocks(run, &list_indexes, are_nearest, &mut self.loaded_pages)
+            .await?;
         for ((_, list), codes) in
             missing_lists.into_iter().zip(index.decode_lists(run, &list_indexes, &blocks).await?)
         {
@@ -78,7 +82,8 @@ fn count_first_lists(
     run_share: f64,
 ) -> usize {
     // List counts grow with the square root of the row count, so runs start with similar fractions.
-    let min_count = MIN_LIST_COUNT * (run_share / FULL_MINIMUM_SHARE).sqrt().min(1.0);
+    let min_count = MIN_LIST_COUNT.get_limit_for(list_count) as f64
+        * (run_share / FULL_MINIMUM_SHARE).sqrt().min(1.0);
     let row_share =
         (FIRST_ROUND_OVERSAMPLING * limit) as f64 * run_share / allowed_count.max(1) as f64;
     list_count.min(min_count.max(row_share * list_count as f64).ceil() as usize)
@@ -100,7 +105,7 @@ pub(super) fn prefetch_nearest_lists(
             byte_count += index.get_list_bytes(list_index);
             is_within_limit
         });
-    index.prefetch_lists(run, &Vec::from_iter(list_indexes));
+    index.prefetch_lists(run, &Vec::from_iter(list_indexes), true);
 }
 
 impl<'a> RunScan<'a> {
@@ -117,7 +122,8 @@ impl<'a> RunScan<'a> {
             allowed,
             query,
             ranking: ListRanking::new(query, norm_bounds),
-            pending_ranks: 0..0,
+            first_round_list_count: 0,
+            pending_lists: Vec::new(),
             step: Step::default(),
             scanned_vector_count: 0,
             row_positions: None,
@@ -134,13 +140,29 @@ impl<'a> RunScan<'a> {
     }
 
     pub fn has_pending_lists(&self) -> bool {
-        !self.pending_ranks.is_empty()
+        !self.pending_lists.is_empty()
     }
 
     /// `run_share` is this run's share of the allowed rows of all runs.
     pub fn plan_first_round(&mut self, limit: usize, run_share: f64) {
-        self.pending_ranks =
-            0..count_first_lists(self.get_list_count(), self.allowed.count, limit, run_share);
+        self.first_round_list_count =
+            count_first_lists(self.get_list_count(), self.allowed.count, limit, run_share);
+        self.pending_lists = self.plan_lists(0..self.first_round_list_count, f64::INFINITY);
+    }
+
+    /// Returns the lists at `ranks`, except those that have no key up to `threshold`.
+    fn plan_lists(&self, ranks: Range<usize>, threshold: f64) -> Vec<PlannedList> {
+        let ranked_lists = self.query.get_ranked_lists();
+        let plan_list = |rank: usize| PlannedList {
+            list_index: ranked_lists[rank].geometry.list_index,
+            rank,
+            min_key: self.ranking.compute_min_key(rank),
+        };
+        ranks.map(plan_list).filter(|list| !list.is_beyond(threshold)).collect()
+    }
+
+    fn plan_later_lists(&self, threshold: f64) -> Vec<PlannedList> {
+        self.plan_lists(self.first_round_list_count..self.get_list_count(), threshold)
     }
 
     /// Reads the argument of [`Self::set_gaps`]. The result does not borrow the scan, so that it
@@ -157,30 +179,20 @@ impl<'a> RunScan<'a> {
         self.ranking.gaps = gaps;
     }
 
-    /// Makes all lists pending that the first round has not scanned.
-    pub fn plan_second_round(&mut self) {
-        self.pending_ranks.end = self.get_list_count();
+    /// Makes all lists pending that the first round has not scanned, and that may have a key up to `threshold`.
+    pub fn plan_second_round(&mut self, threshold: f64) {
+        self.pending_lists = self.plan_later_lists(threshold);
     }
 
     /// Moves pending lists into a new step, except those that have no key up to `threshold`. Returns
     /// whether their codes are resident. If not, the caller must call [`Self::load_lists`]. `byte_count` is
     /// the stored size of the lists that all runs have in this step.
     pub fn start_step(&mut self, threshold: f64, byte_count: &mut usize) -> bool {
-        self.step = Step::default();
-        while !MAX_STEP_BYTES.is_reached_by(*byte_count)
-            && let Some(rank) = self.pending_ranks.next()
-        {
-            let min_key = self.ranking.compute_min_key(rank);
-            // A NaN proves nothing.
-            if min_key > threshold {
-                continue;
-            }
-            let list_index = self.query.get_ranked_lists()[rank].geometry.list_index;
-            *byte_count += self.index.get_list_bytes(list_index);
-            self.step.ranks.push((rank, min_key));
-            self.step.list_indexes.push(list_index);
-        }
-        if !self.step.ranks.is_empty() {
+        self.pending_lists.retain(|list| !list.is_beyond(threshold));
+        let planned_lists = take_step_lists(self.index, &mut self.pending_lists, byte_count);
+        let list_indexes = Vec::from_iter(planned_lists.iter().map(|list| list.list_index));
+        self.step = Step { planned_lists, list_indexes, ..Step::default() };
+        if !self.step.list_indexes.is_empty() {
             self.step.lists = self.index.find_lists(&self.step.list_indexes);
         }
         self.step.lists.iter().all(Option::is_some)
@@ -189,6 +201,22 @@ impl<'a> RunScan<'a> {
     /// Loads the lists of the step.
     pub async fn load_lists(&mut self) -> Result<(), RunError> {
         self.step.load_lists(self.run, self.index).await
+    }
+
+    /// Starts to download the coarse codes of the next step, so that they arrive during the present one. See
+    /// [`Self::start_step`] for `byte_count`. Only a disk tier keeps them until then.
+    pub fn prefetch_next_step(&self, byte_count: &mut usize) {
+        let cache = self.run.get_cache();
+        if self.has_pending_lists()
+            && self.index.has_separate_codes()
+            && !self.run.is_index_cached()
+            && cache.accepts_disk_writes()
+            && !cache.has_download_backlog()
+        {
+            let lists = take_step_lists(self.index, &mut self.pending_lists.clone(), byte_count);
+            let list_indexes = Vec::from_iter(lists.iter().map(|list| list.list_index));
+            self.index.prefetch_lists(self.run, &list_indexes, false);
+        }
     }
 
     /// See [`VectorIndex::preload_row_map`]. The result does not borrow the scan.
@@ -219,6 +247,13 @@ impl<'a> RunScan<'a> {
         Ok(locations)
     }
 
+    /// Counts the `locations` in the few lists that are nearest to the query.
+    pub fn count_near_rows(&self, locations: &[CodeLocation]) -> usize {
+        let near_count = (self.get_list_count() + NEAR_LIST_DIVISOR / 2) / NEAR_LIST_DIVISOR;
+        let is_near = |row: &&CodeLocation| self.query.get_list_rank(row.list_index) < near_count;
+        locations.iter().filter(is_near).count()
+    }
+
     /// Removes the first of the sorted `locations`, and loads their lists. Returns each list with its
     /// locations. See [`Self::start_step`] for `byte_count`. If it has to load a list, it also loads the later
     /// lists that may have a key up to `leading_key`, which saves the scan a round trip.
@@ -240,16 +275,10 @@ impl<'a> RunScan<'a> {
         }
         step.lists = self.index.find_lists(&step.list_indexes);
         if step.lists.iter().any(Option::is_none) {
-            for rank in self.pending_ranks.start..self.get_list_count() {
-                let list_index = self.query.get_ranked_lists()[rank].geometry.list_index;
-                if !MAX_STEP_BYTES.is_reached_by(*byte_count)
-                    && self.ranking.compute_min_key(rank) <= leading_key
-                    && step.list_indexes[..groups.len()].binary_search(&list_index).is_err()
-                {
-                    *byte_count += self.index.get_list_bytes(list_index);
-                    step.list_indexes.push(list_index);
-                }
-            }
+            let mut later_lists = self.plan_later_lists(leading_key);
+            later_lists.retain(|list| step.list_indexes.binary_search(&list.list_index).is_err());
+            let later_lists = take_step_lists(self.index, &mut later_lists, byte_count);
+            step.list_indexes.extend(later_lists.iter().map(|list| list.list_index));
             step.lists.extend(self.index.find_lists(&step.list_indexes[groups.len()..]));
         }
         async move {
@@ -284,7 +313,7 @@ impl<'a> RunScan<'a> {
     }
 
     pub fn count_step_lists(&self) -> usize {
-        self.step.ranks.len()
+        self.step.planned_lists.len()
     }
 
     /// Appends the lists of the step, which must be loaded, to `output`.
@@ -293,7 +322,8 @@ impl<'a> RunScan<'a> {
         let (is_sparse, list_count) = (self.allowed.is_sparse(vector_count), self.get_list_count());
         let allows_screen = self.allowed.allows_screens(vector_count);
         let lists = std::mem::take(&mut self.step.lists);
-        for (&(rank, min_key), codes) in self.step.ranks.iter().zip(lists) {
+        for (&PlannedList { rank, min_key, .. }, codes) in self.step.planned_lists.iter().zip(lists)
+        {
             let codes = codes.expect("the lists of the step are loaded");
             let selection = if is_sparse { Selection::Ordinals } else { Selection::Heads };
             let scan = self.create_scan(rank, codes, selection);
@@ -345,9 +375,21 @@ impl<'a> RunScan<'a> {
         self.index.visit_fine_codes(self.run, matches, &self.step.loaded_pages, visit)
     }
 
-    /// Loads the fine codes of `matches`, and holds them until the next step.
-    pub async fn load_fine_codes(&mut self, matches: &[FineMatch]) -> Result<(), RunError> {
-        let Step { list_indexes, loaded_pages, .. } = &mut self.step;
-        self.index.load_fine_codes(self.run, matches, list_indexes, loaded_pages).await
+    /// See [`VectorIndex::find_missing_pages`].
+    pub fn find_missing_pages(&mut self, matches: &[FineMatch]) -> Result<MissingPages, RunError> {
+        self.index.find_missing_pages(self.run, matches, &mut self.step.loaded_pages)
+    }
+
+    pub fn needs_download(&self, pages: &MissingPages) -> bool {
+        pages.needs_download(self.run)
+    }
+
+    /// See [`VectorIndex::load_pages`]. The scan holds the pages until the next step.
+    pub async fn load_pages(
+        &mut self,
+        pages: MissingPages,
+        upcoming_codes: Option<Vec<u32>>,
+    ) -> Result<(), RunError> {
+        self.index.load_pages(self.run, pages, upcoming_codes, &mut self.step.loaded_pages).await
     }
 }

@@ -8,6 +8,9 @@
 //! of each text hit, which the row map of its run locates, are compared with that key. The rest of the scan
 //! has the threshold of the farthest target, or else of the last leading row. `journal/fused-rank-targets.md`
 //! has the measurements.
+//!
+//! A text that is related to the query vector has targets up to the last candidates, so nothing is saved. The row
+//! map alone shows that, since many of its hits are in the nearest lists, and their codes are then not read.
 
 use futures::future::try_join_all;
 use lantern_index::vector::{Candidate, FineMatch, Shortlist};
@@ -16,6 +19,9 @@ use lantern_snapshot::RowLocation;
 
 use super::codes::CodeScan;
 use crate::fusion::{EXACT_FUSED_ROW_COUNT, RerankSelector};
+
+/// A text is related to the query vector if this many of its hits, and one in this many, are in the nearest lists.
+const MIN_RELATED_HIT_COUNT: usize = 8;
 
 pub(crate) fn get_location(candidate: &Candidate) -> RowLocation {
     RowLocation { part_index: candidate.part_index as usize, ordinal: candidate.ordinal }
@@ -31,7 +37,8 @@ fn select_ordinals(rows: &[RowLocation], part_index: u32) -> Vec<u32> {
 impl CodeScan<'_> {
     /// Restricts the shortlist, whose capacity is `limit`, to what the best fused rows need. Returns the text
     /// hits that are not among the nearest `limit`, in ascending order. The caller must drop their candidates,
-    /// which would lack some of the nearer rows. It changes nothing if the run of a hit has no row map.
+    /// which would lack some of the nearer rows. It changes nothing if the text is related to the query
+    /// vector, or if the run of a hit has no row map.
     pub(super) async fn restrict_shortlist(
         &mut self,
         selector: &RerankSelector,
@@ -69,7 +76,8 @@ impl CodeScan<'_> {
     }
 
     /// Returns those of the ascending `rows` that are in runs with codes, and whose sign codes allow a key up
-    /// to `max_key`, in the order of their parts. Returns `None` if one of those runs has no row map.
+    /// to `max_key`, in the order of their parts. Returns `None` if many are in the nearest lists, or if
+    /// one of those runs has no row map.
     /// See [`super::run_scan::RunScan::load_row_lists`] for `leading_key`.
     async fn match_run_rows(
         &mut self,
@@ -86,6 +94,14 @@ impl CodeScan<'_> {
         }
         let locations: Option<Vec<_>> = try_join_all(lookups).await?.into_iter().collect();
         let Some(locations) = locations else { return Ok(None) };
+        let near_count: usize = runs
+            .iter()
+            .zip(&locations)
+            .map(|(run, locations)| run.count_near_rows(locations))
+            .sum();
+        if near_count >= MIN_RELATED_HIT_COUNT.max(rows.len() / MIN_RELATED_HIT_COUNT) {
+            return Ok(None);
+        }
         let mut pending = Vec::from_iter(locations.iter().map(Vec::as_slice));
         let mut matches = Vec::new();
         while pending.iter().any(|locations| !locations.is_empty()) {

@@ -1,7 +1,7 @@
 //! Writes the vector section of a new run, under the quantizers that [`super::plan`] has selected.
 //!
 //! The vectors that need encoding arrive from the row section, and their codes are buffered by list. At the
-//! end each list is completed with the live codes of the inputs that have the same quantizer. Those are
+//! end each list is completed with the live codes of the inputs that have the same quantizer and layout. Those are
 //! read and written one list at a time, so they take no buffer space.
 
 use lantern_index::codec::DecodeError;
@@ -10,7 +10,8 @@ use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
 use super::bounds::{GapDirectory, ListExtents, MaxNorm};
-use super::chunks::{ChunkAddress, ChunkDirectory, select_page_code_count};
+use super::chunks::CodeLayout;
+use super::code_writer::{CodeWriter, MAX_STRIPE_BYTES};
 use super::inputs::{borrow_vectors, report_corruption};
 use super::plan::{CopiedInput, FieldPlan};
 use super::row_map::RowMapBuilder;
@@ -18,15 +19,14 @@ use super::{ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
 use crate::{
-    BlockAddress, BlockList, BlockStream, BuildContext, Run, RunError, RunWriter, SectionId,
-    TenantSchema,
+    BlockList, BlockStream, BuildContext, Run, RunError, RunWriter, SectionId, TenantSchema,
 };
 
 /// The codes that are buffered before they are written: a million vectors of 768 dimensions. Each
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: Threshold = Threshold::new(512 << 20, 64..=1024);
 
-/// Returns an upper bound on the codes, gaps and row maps that a build holds for `row_count` rows of
+/// Returns an upper bound on the codes, stripes, gaps and row maps that a build holds for `row_count` rows of
 /// `row_bytes` in total, if its `max_code_buffer_bytes` has the given value.
 pub fn estimate_vector_buffer_bytes(
     schema: &TenantSchema,
@@ -46,6 +46,7 @@ pub fn estimate_vector_buffer_bytes(
             GapTable::estimate_memory_bytes(vector_count as usize) as u64 + 4 * row_count;
     }
     code_bytes.min(MAX_BUFFERED_CODE_BYTES.get_value() as u64).min(max_code_buffer_bytes)
+        + (code_bytes / 4).min(MAX_STRIPE_BYTES.get_value() as u64)
         + table_bytes
 }
 
@@ -54,9 +55,8 @@ pub(crate) struct IndexBuilder<'a> {
     context: &'a BuildContext<'a>,
     plan: &'a FieldPlan,
     encoder: ListEncoder<'a>,
-    lists: Vec<Vec<ChunkAddress>>,
+    code_writer: CodeWriter<'a>,
     row_map: RowMapBuilder,
-    page_code_count: usize,
     field_count: usize,
 }
 
@@ -64,13 +64,13 @@ impl<'a> IndexBuilder<'a> {
     /// The `field_count` builders of a build share its buffer space.
     pub fn new(context: &'a BuildContext<'a>, plan: &'a FieldPlan, field_count: usize) -> Self {
         let (quantizer, vector_count) = (&plan.quantizer, plan.rows.count_ones(..));
+        let layout = CodeLayout::for_write_version(context.write_version);
         Self {
             context,
             plan,
-            encoder: ListEncoder::new(quantizer),
-            lists: vec![Vec::new(); quantizer.get_list_count()],
+            encoder: ListEncoder::new(quantizer, layout.get_fine_format()),
+            code_writer: CodeWriter::new(quantizer, layout, vector_count),
             row_map: RowMapBuilder::new(plan.rows.len(), quantizer.get_list_count()),
-            page_code_count: select_page_code_count(quantizer, vector_count),
             field_count,
         }
     }
@@ -98,9 +98,10 @@ impl<'a> IndexBuilder<'a> {
         if MAX_BUFFERED_CODE_BYTES.is_reached_by(buffered_bytes)
             || buffered_bytes >= self.context.max_code_buffer_bytes
         {
-            for list_index in 0..self.lists.len() {
+            for list_index in 0..self.plan.quantizer.get_list_count() {
                 self.write_chunks(list_index, writer).await?;
             }
+            self.code_writer.finish_stripe(writer).await?;
         }
         let (mut ordinals, mut vectors) = (Vec::new(), Vec::new());
         for (ordinal, row) in (first_ordinal..).zip(rows) {
@@ -125,16 +126,10 @@ impl<'a> IndexBuilder<'a> {
         writer: &mut RunWriter,
     ) -> Result<(), RunError> {
         let code_bytes = self.plan.quantizer.get_fine_code_bytes();
-        let page_bytes = self.page_code_count * code_bytes;
         for chunk in self.encoder.take_chunks(list_index) {
             let ordinals = &chunk.coarse.as_chunks().0[..chunk.fine.len() / code_bytes];
             self.row_map.add_rows(list_index, ordinals);
-            let coarse = writer.write_block(&chunk.coarse).await?;
-            let mut pages = BlockAddress { offset: coarse.get_end(), length: 0 };
-            for page in chunk.fine.chunks(page_bytes) {
-                pages.length += writer.write_block(page).await?.length;
-            }
-            self.lists[list_index].push(ChunkAddress { coarse, pages });
+            self.code_writer.write_chunk(list_index, chunk, writer).await?;
             yield_if_due().await;
         }
         Ok(())
@@ -152,12 +147,13 @@ impl<'a> IndexBuilder<'a> {
                 sources.push(CodeSource { run, input, new_ordinals, stream, copied_count: 0 });
             }
         }
-        for list_index in 0..self.lists.len() {
+        for list_index in 0..self.plan.quantizer.get_list_count() {
             for source in &mut sources {
                 source.copy_list(list_index, &mut self.encoder).await?;
             }
             self.write_chunks(list_index, writer).await?;
         }
+        self.code_writer.finish_stripe(writer).await?;
         if let Some(source) =
             sources.iter().find(|source| source.copied_count != source.input.vector_count)
         {
@@ -179,7 +175,7 @@ impl<'a> IndexBuilder<'a> {
                 sources.push((run, &input.index, stream));
             }
         }
-        for list_index in 0..self.lists.len() {
+        for list_index in 0..self.plan.quantizer.get_list_count() {
             let mut columns = Vec::with_capacity(sources.len());
             for (run, index, stream) in &mut sources {
                 let block = stream.read_next().await?.expect("the stream has every column");
@@ -234,7 +230,7 @@ pub(crate) async fn finish_sections(
         if let Some(row_map) = builder.row_map.write_blocks(writer).await? {
             append_field_index(&mut row_maps, builder.plan.field.id, &row_map);
         }
-        if builder.lists.len() > 1 {
+        if builder.plan.quantizer.get_list_count() > 1 {
             append_field_index(
                 &mut gaps,
                 builder.plan.field.id,
@@ -243,7 +239,7 @@ pub(crate) async fn finish_sections(
         }
         let (FieldPlan { field, rows, quantizer, .. }, encoder) = (builder.plan, builder.encoder);
         let values = ValueDirectory::new(rows.clone(), field.dimensions);
-        let chunks = ChunkDirectory::new(quantizer, builder.page_code_count, builder.lists);
+        let chunks = builder.code_writer.into_directory();
         let index =
             VectorIndex::new(quantizer.clone(), values, chunks.map_err(RunError::TooLarge)?);
         append_field_index(&mut header, field.id, &index);

@@ -1,17 +1,19 @@
 //! Where the codes of each list are in a run.
 //!
-//! A list is a sequence of *chunks* of up to 256 vectors. A chunk is a coarse block, directly followed by
-//! its fine codes in *pages*. A page is a block, and all pages of a chunk except the last have the same
-//! size. So a cold query reads a list with one GET, and a warm one reads only the pages that it needs.
+//! A list is a sequence of *chunks* of up to 256 vectors. A chunk has a coarse block, and its fine codes in
+//! consecutive *pages*. A page is a block, and all pages of a chunk except the last have the same size.
+//! [`CodeLayout`] says where the two are.
 //!
 //! ```text
-//! directory = chunk_count:varint{list_count} (coarse_block, all_pages):block_list
+//! directory = chunk_count:varint{list_count} coarse_blocks:block_list all_pages:block_list      separate
+//!           | chunk_count:varint{list_count} (coarse_block, all_pages):block_list               interleaved
 //! ```
 
 use std::ops::Range;
 
+use lantern_api::RELEASE_0_5_WRITE_VERSION;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
-use lantern_index::vector::{CHUNK_VECTOR_COUNT, Quantizer};
+use lantern_index::vector::{CHUNK_VECTOR_COUNT, FineFormat, Quantizer};
 use lantern_threshold::Threshold;
 
 use crate::{BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList};
@@ -21,6 +23,28 @@ use crate::{BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList};
 const MAX_PAGE_BYTES: Threshold = Threshold::new(8 << 10, 1..=256);
 /// The low bits of a code address are the index of the code in its page.
 const CODE_INDEX_BITS: u32 = CHUNK_VECTOR_COUNT.ilog2();
+
+/// How a run stores the codes of one field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum CodeLayout {
+    /// Up to write version 5: the pages of a chunk follow its coarse block, so a download has both.
+    Interleaved,
+    /// The coarse blocks of many lists are adjacent, and so a scan downloads a fifth of the codes.
+    Separate,
+}
+
+impl CodeLayout {
+    pub fn for_write_version(write_version: u8) -> Self {
+        if write_version >= RELEASE_0_5_WRITE_VERSION { Self::Separate } else { Self::Interleaved }
+    }
+
+    pub fn get_fine_format(self) -> FineFormat {
+        match self {
+            Self::Interleaved => FineFormat::FourBits,
+            Self::Separate => FineFormat::FiveBits,
+        }
+    }
+}
 
 /// Returns the number of fine codes in a page of a new run.
 pub(super) fn select_page_code_count(quantizer: &Quantizer, vector_count: usize) -> usize {
@@ -38,6 +62,7 @@ pub(super) struct ChunkAddress {
 }
 
 pub(super) struct ChunkDirectory {
+    layout: CodeLayout,
     page_code_count: usize,
     code_bytes: usize,
     /// The chunks of all lists.
@@ -53,10 +78,12 @@ pub(super) struct ChunkDirectory {
 impl ChunkDirectory {
     pub fn new(
         quantizer: &Quantizer,
+        layout: CodeLayout,
         page_code_count: usize,
         lists: Vec<Vec<ChunkAddress>>,
     ) -> Result<Self, DecodeError> {
         let mut directory = Self {
+            layout,
             page_code_count,
             code_bytes: quantizer.get_fine_code_bytes(),
             chunks: lists.concat(),
@@ -81,6 +108,10 @@ impl ChunkDirectory {
             directory.list_sizes.push(sizes.sum());
         }
         Ok(directory)
+    }
+
+    pub fn get_layout(&self) -> CodeLayout {
+        self.layout
     }
 
     pub fn get_page_code_count(&self) -> usize {
@@ -175,26 +206,46 @@ impl ChunkDirectory {
             write_varint(output, (end - start).into());
         }
         let chunks = self.chunks.iter();
-        BlockList(chunks.flat_map(|chunk| [chunk.coarse, chunk.pages]).collect()).encode(output);
+        match self.layout {
+            CodeLayout::Interleaved => {
+                BlockList(chunks.flat_map(|chunk| [chunk.coarse, chunk.pages]).collect())
+                    .encode(output);
+            }
+            CodeLayout::Separate => {
+                BlockList(chunks.clone().map(|chunk| chunk.coarse).collect()).encode(output);
+                BlockList(chunks.map(|chunk| chunk.pages).collect()).encode(output);
+            }
+        }
     }
 
     /// `page_code_count` must be from 1 to 256.
     pub fn decode(
         reader: &mut Reader,
         quantizer: &Quantizer,
+        layout: CodeLayout,
         page_code_count: usize,
     ) -> Result<Self, DecodeError> {
         let chunk_counts = (0..quantizer.get_list_count()).map(|_| reader.read_count());
         let chunk_counts: Vec<usize> = chunk_counts.collect::<Result<_, _>>()?;
         let blocks = BlockList::decode(reader)?;
-        if blocks.len() != 2 * chunk_counts.iter().sum::<usize>() {
+        let (coarse_blocks, page_ranges) = match layout {
+            CodeLayout::Interleaved => {
+                let select_blocks = |start| blocks.iter().skip(start).step_by(2).copied().collect();
+                (select_blocks(0), select_blocks(1))
+            }
+            CodeLayout::Separate => (blocks.0, BlockList::decode(reader)?.0),
+        };
+        let chunk_count: usize = chunk_counts.iter().sum();
+        if coarse_blocks.len() != chunk_count || page_ranges.len() != chunk_count {
             return Err(DecodeError("vector directory is inconsistent"));
         }
-        let mut chunks =
-            blocks.as_chunks().0.iter().map(|&[coarse, pages]| ChunkAddress { coarse, pages });
+        let mut chunks = coarse_blocks
+            .into_iter()
+            .zip(page_ranges)
+            .map(|(coarse, pages)| ChunkAddress { coarse, pages });
         let lists =
             chunk_counts.iter().map(|&count| chunks.by_ref().take(count).collect()).collect();
-        Self::new(quantizer, page_code_count, lists)
+        Self::new(quantizer, layout, page_code_count, lists)
     }
 }
 

@@ -2,14 +2,15 @@
 //! list order. The `f32` vectors are in the row section.
 //!
 //! ```text
-//! index = (0x80 page_code_count:varint)? quantizer values chunk_directory
+//! index = (layout:u8 page_code_count:varint)? quantizer values chunk_directory
 //! ```
 //!
-//! The prefix exists since write version 5. Without it, a page has the fine codes of a whole chunk.
+//! Without the prefix, the layout is interleaved, and a page has the fine codes of a whole chunk.
 
 mod bounds;
 mod build;
 mod chunks;
+mod code_writer;
 mod inputs;
 mod plan;
 mod resident;
@@ -28,10 +29,10 @@ use lantern_index::vector::{CHUNK_VECTOR_COUNT, Quantizer};
 pub use bounds::lacks_gaps;
 pub use build::estimate_vector_buffer_bytes;
 pub(crate) use build::{IndexBuilder, finish_sections};
-use chunks::ChunkDirectory;
+use chunks::{ChunkDirectory, CodeLayout};
 pub(crate) use plan::plan_fields;
-pub use resident::LoadedPages;
 use resident::ResidentCodes;
+pub use resident::{LoadedPages, MissingPages};
 pub use row_codes::RowCache;
 pub use row_map::CodeLocation;
 use values::ValueDirectory;
@@ -39,8 +40,9 @@ use values::ValueDirectory;
 use crate::field_section::{FieldIndex, load_field_index};
 use crate::{FieldId, Run, RunError, SectionId, VectorField};
 
-/// Precedes the number of codes in a page. It differs from the first byte of every quantizer.
-const PAGE_SIZE_TAG: u8 = 0x80;
+/// The stored forms of a [`CodeLayout`]. They differ from the first byte of every quantizer.
+const INTERLEAVED_TAG: u8 = 0x80;
+const SEPARATE_TAG: u8 = 0x81;
 
 /// The header of one vector field of one run.
 pub struct VectorIndex {
@@ -88,9 +90,14 @@ impl VectorIndex {
         lantern_index::vector::count_common_rows(self.values.get_rows(), rows)
     }
 
-    /// Returns the stored size of the codes of a list.
+    /// Returns the stored size of the coarse and the fine codes of a list.
     pub fn get_list_bytes(&self, list_index: u32) -> usize {
         self.chunks.get_list_bytes(list_index)
+    }
+
+    /// Returns whether a download of the coarse codes of a list leaves its fine codes out.
+    pub fn has_separate_codes(&self) -> bool {
+        self.chunks.get_layout() == CodeLayout::Separate
     }
 
     /// Returns the vector of each row in `ordinals`, in any order, after at most one round trip.
@@ -123,10 +130,11 @@ impl FieldIndex for VectorIndex {
     const SECTION_ID: SectionId = SectionId::Vector;
 
     fn encode(&self, output: &mut Vec<u8>) {
-        if self.chunks.get_page_code_count() < CHUNK_VECTOR_COUNT {
-            output.push(PAGE_SIZE_TAG);
-            write_varint(output, self.chunks.get_page_code_count() as u64);
-        }
+        output.push(match self.chunks.get_layout() {
+            CodeLayout::Interleaved => INTERLEAVED_TAG,
+            CodeLayout::Separate => SEPARATE_TAG,
+        });
+        write_varint(output, self.chunks.get_page_code_count() as u64);
         self.quantizer.encode(output);
         self.values.encode(output);
         self.chunks.encode(output);
@@ -134,8 +142,11 @@ impl FieldIndex for VectorIndex {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let mut page_code_count = CHUNK_VECTOR_COUNT;
-        if reader.get_remaining().first() == Some(&PAGE_SIZE_TAG) {
-            reader.read_u8()?;
+        let mut layout = CodeLayout::Interleaved;
+        if let Some(&(INTERLEAVED_TAG | SEPARATE_TAG)) = reader.get_remaining().first() {
+            if reader.read_u8()? == SEPARATE_TAG {
+                layout = CodeLayout::Separate;
+            }
             page_code_count = reader.read_varint_u32()? as usize;
         }
         if !(1..=CHUNK_VECTOR_COUNT).contains(&page_code_count) {
@@ -143,7 +154,7 @@ impl FieldIndex for VectorIndex {
         }
         let quantizer = Quantizer::decode(reader)?;
         let values = ValueDirectory::decode(reader, quantizer.get_dimension_count())?;
-        let chunks = ChunkDirectory::decode(reader, &quantizer, page_code_count)?;
+        let chunks = ChunkDirectory::decode(reader, &quantizer, layout, page_code_count)?;
         Ok(Self::new(quantizer, values, chunks))
     }
 

@@ -1,8 +1,8 @@
 //! Selects the quantizer of each vector field of a new run.
 //!
 //! A run *inherits* the quantizer of an input, or of another run of the tenant, if that still fits its
-//! vectors: see [`Quantizer::fits_sample`]. The codes of each input with the same quantizer are then copied,
-//! and its rows are not read for them. Otherwise the run trains a quantizer and encodes all vectors.
+//! vectors: see [`Quantizer::fits_sample`]. The codes of each input with the same quantizer and layout are then
+//! copied, and its rows are not read for them. Otherwise the run trains a quantizer and encodes all vectors.
 //!
 //! An inherited quantizer is derived from vectors that may have been deleted since, and the centroid of
 //! a list of one vector is that vector. So it is passed on only where dead rows of row files may be, and
@@ -17,6 +17,7 @@ use lantern_scheduler::yield_if_due;
 
 use super::VectorIndex;
 use super::bounds::GapDirectory;
+use super::chunks::CodeLayout;
 use super::inputs::{VectorInputs, borrow_vectors};
 use crate::{BuildContext, BuildOptions, Run, RunError, VectorField};
 
@@ -121,8 +122,12 @@ async fn inherit_quantizer(
     for quantizer in candidates {
         yield_if_due().await;
         if quantizer.fits_sample(&borrow_vectors(&sample)) {
+            // Only its vectors can give an input of the earlier layout the precision of the new one.
+            let layout = CodeLayout::for_write_version(options.write_version);
             for input in &mut copied_inputs {
-                input.take_if(|input| input.index.quantizer != *quantizer);
+                input.take_if(|input| {
+                    input.index.quantizer != *quantizer || input.index.chunks.get_layout() != layout
+                });
             }
             return Ok(Some((quantizer.clone(), copied_inputs)));
         }

@@ -3,8 +3,9 @@
 //! One table has the decoded coarse codes of each list. The other has the pages of fine codes, which are
 //! four times as large and of which a query reads few, so they are evicted first.
 //!
-//! A list that has to be downloaded comes with its pages, since they are in the same GET, and reading
-//! only those that turn out to be needed would take more round trips.
+//! A round trip costs as much as thousands of pages, so a download also brings those that the query is
+//! likely to need next: the pages of its nearest lists, and those of the matches that wait in its cascade.
+//! In the interleaved layout, each list comes with its pages, since they are in the same GET.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use lantern_index::vector::{CoarseList, FineMatch, RowPositions};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 
 use super::VectorIndex;
+use super::chunks::CodeLayout;
 use crate::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
 
 /// The tables keep what is read, so the block cache need not.
@@ -26,6 +28,15 @@ const READ_OPTIONS: ReadOptions = ReadOptions { retain_in_memory: false, ..QUERY
 
 /// [`VectorIndex::load_all_lists`] reads this many lists at once.
 const LOADED_LIST_BATCH_SIZE: usize = 8;
+
+/// A query needs most pages of this many nearest lists of a run.
+const NEAR_LIST_COUNT: usize = 8;
+
+/// Pages that are at most this far apart share a GET. That is twice the gap that the cache bridges by
+/// itself, and halves the GETs of a search of real embeddings for a sixth more bytes.
+const MAX_PAGE_GAP_BYTES: u64 = 256 << 10;
+/// A download of one in this many pages of a gap makes the cache bridge it.
+const GAP_PAGE_STRIDE: usize = 8;
 
 /// A request reads pages ahead only while it holds less than its memory limit divided by this number.
 const READ_AHEAD_MEMORY_DIVISOR: u64 = 4;
@@ -58,6 +69,17 @@ pub struct LoadedPages {
     page_memory: Vec<Reservation>,
     /// Covers the coarse codes that were loaded with them.
     list_memory: Vec<Reservation>,
+}
+
+/// The index and the address of each page of some matches that is not in memory.
+#[derive(Default)]
+pub struct MissingPages(Vec<(usize, BlockAddress)>);
+
+impl MissingPages {
+    /// Returns whether the bucket has the only copy of one of these pages of `run`.
+    pub fn needs_download(&self, run: &Run) -> bool {
+        !self.0.iter().all(|&(_, address)| run.is_block_cached(address))
+    }
 }
 
 fn reserve_blocks(addresses: impl Iterator<Item = BlockAddress>) -> Result<Reservation, RunError> {
@@ -113,19 +135,18 @@ impl VectorIndex {
         indexes.filter(|&index| lists.contains(index)).count() > SAMPLE_COUNT / 2
     }
 
-    /// Returns the coarse blocks of `list_indexes`, after at most one round trip.
+    /// Returns the coarse blocks of `list_indexes`, after at most one round trip. With `are_nearest`,
+    /// those are the nearest lists of a query, in order.
     pub async fn read_coarse_blocks(
         &self,
         run: &Run,
         list_indexes: &[u32],
+        are_nearest: bool,
         loaded_pages: &mut LoadedPages,
     ) -> Result<Vec<Bytes>, RunError> {
-        let chunk_indexes =
-            list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
-        let chunk_indexes = Vec::from_iter(chunk_indexes);
-        let addresses = chunk_indexes.iter().map(|&index| self.chunks.get_chunk(index).coarse);
+        let addresses = self.iterate_coarse_blocks(list_indexes);
         loaded_pages.list_memory.push(reserve_blocks(addresses.clone())?);
-        let pages = self.find_uncached_pages(run, &chunk_indexes, loaded_pages);
+        let pages = self.find_list_pages(run, list_indexes, are_nearest, loaded_pages);
         let pages = loaded_pages.reserve_read_ahead(pages);
         self.read_with_pages(run, addresses.collect(), &pages, loaded_pages).await
     }
@@ -148,6 +169,7 @@ impl VectorIndex {
             };
             let codes = CoarseList::decode(
                 &self.quantizer,
+                self.chunks.get_layout().get_fine_format(),
                 list_index as usize,
                 list_blocks,
                 get_code_address,
@@ -179,7 +201,8 @@ impl VectorIndex {
         for batch in list_indexes.chunks(LOADED_LIST_BATCH_SIZE) {
             let mut batch = batch.to_vec();
             batch.retain(|&index| !self.resident.lists.read().contains(index as usize));
-            let blocks = self.read_coarse_blocks(run, &batch, &mut LoadedPages::default()).await?;
+            let blocks =
+                self.read_coarse_blocks(run, &batch, false, &mut LoadedPages::default()).await?;
             self.decode_lists(run, &batch, &blocks).await?;
         }
         Ok(())
@@ -210,23 +233,18 @@ impl VectorIndex {
         self.chunks.get_first_position(list_index)
     }
 
-    /// Starts to download those of `list_indexes` that are not cached, without waiting for them.
-    pub fn prefetch_lists(&self, run: &Run, list_indexes: &[u32]) {
+    /// Starts to download those of `list_indexes` that are not cached, without waiting for them. See
+    /// [`Self::read_coarse_blocks`] for `are_nearest`.
+    pub fn prefetch_lists(&self, run: &Run, list_indexes: &[u32], are_nearest: bool) {
         let mut list_indexes = list_indexes.to_vec();
         {
             let lists = self.resident.lists.read();
             list_indexes.retain(|&index| !lists.contains(index as usize));
         }
-        let mut addresses = Vec::new();
-        for chunk_index in
-            list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index))
-        {
-            let pages = self.find_uncached_pages(run, &[chunk_index], &LoadedPages::default());
-            if !pages.is_empty() {
-                addresses.push(self.chunks.get_chunk(chunk_index).coarse);
-                addresses.extend(pages.iter().map(|&(_, address)| address));
-            }
-        }
+        let mut addresses = Vec::from_iter(self.iterate_coarse_blocks(&list_indexes));
+        addresses.retain(|&address| !run.is_block_cached(address));
+        let pages = self.find_list_pages(run, &list_indexes, are_nearest, &LoadedPages::default());
+        addresses.extend(pages.iter().map(|&(_, address)| address));
         let _ = run.read_blocks(&addresses, READ_OPTIONS).now_or_never();
     }
 
@@ -254,58 +272,107 @@ impl VectorIndex {
         Ok(true)
     }
 
-    /// Adds the pages of `matches` to `loaded_pages`, in at most one round trip. If it needs the bucket,
-    /// it also downloads the other pages of `list_indexes`, from which more matches are likely to come.
-    pub async fn load_fine_codes(
+    /// Returns the pages of `matches` that are not in memory, and adds the others to `loaded_pages`.
+    pub fn find_missing_pages(
         &self,
         run: &Run,
         matches: &[FineMatch],
-        list_indexes: &[u32],
         loaded_pages: &mut LoadedPages,
-    ) -> Result<(), RunError> {
+    ) -> Result<MissingPages, RunError> {
         loaded_pages.limit_memory();
+        let resident_pages = self.resident.pages.read();
         let mut pages = Vec::new();
-        {
-            let resident_pages = self.resident.pages.read();
-            for (page_index, _) in
-                matches.iter().map(|vector| self.chunks.locate_code(vector.code_address))
-            {
-                if let Some(page) = resident_pages.get(page_index) {
-                    loaded_pages.pages.insert(page_index, page.clone());
-                } else if !loaded_pages.pages.contains_key(&page_index) {
-                    let address = self.chunks.locate_page(page_index);
-                    pages.push((page_index, address.ok_or_else(|| report_truncation(run))?));
-                }
+        for page_index in self.list_page_indexes(matches.iter().map(|vector| vector.code_address)) {
+            if let Some(page) = resident_pages.get(page_index) {
+                loaded_pages.pages.insert(page_index, page.clone());
+            } else if !loaded_pages.pages.contains_key(&page_index) {
+                let address = self.chunks.locate_page(page_index);
+                pages.push((page_index, address.ok_or_else(|| report_truncation(run))?));
             }
         }
-        pages.sort_unstable();
-        pages.dedup();
+        Ok(MissingPages(pages))
+    }
+
+    /// Adds `missing_pages` to `loaded_pages`, in at most one round trip. If that needs the bucket,
+    /// the caller passes `upcoming_codes`, the addresses of fine codes to download as well if memory allows.
+    pub async fn load_pages(
+        &self,
+        run: &Run,
+        MissingPages(mut pages): MissingPages,
+        upcoming_codes: Option<Vec<u32>>,
+        loaded_pages: &mut LoadedPages,
+    ) -> Result<(), RunError> {
         loaded_pages.page_memory.push(reserve_blocks(pages.iter().map(|page| page.1))?);
-        if !pages.iter().all(|&(_, address)| run.is_block_cached(address)) {
-            let chunk_indexes =
-                list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
-            let other_pages =
-                self.find_uncached_pages(run, &Vec::from_iter(chunk_indexes), loaded_pages);
+        if let Some(codes) = upcoming_codes {
+            let is_missing =
+                |index: &usize| pages.binary_search_by_key(index, |page| page.0).is_ok();
+            let mut indexes = self.list_page_indexes(codes.into_iter());
+            indexes.extend(pages.iter().map(|page| page.0));
+            indexes.sort_unstable();
+            indexes.dedup();
+            let mut other_pages =
+                self.select_uncached_pages(run, self.locate_pages(indexes), loaded_pages);
+            let gap_pages = self.locate_pages(list_gap_pages(&other_pages));
+            other_pages.extend(self.select_uncached_pages(run, gap_pages, loaded_pages));
+            other_pages.retain(|(index, _)| !is_missing(index));
             pages.extend(loaded_pages.reserve_read_ahead(other_pages));
-            pages.sort_unstable();
-            pages.dedup();
         }
         self.read_with_pages(run, Vec::new(), &pages, loaded_pages).await.map(drop)
     }
 
-    /// Returns the index and the address of each page of `chunk_indexes` that only the bucket has.
-    fn find_uncached_pages(
+    fn locate_pages(&self, indexes: Vec<usize>) -> Vec<(usize, BlockAddress)> {
+        indexes
+            .into_iter()
+            .filter_map(|index| Some((index, self.chunks.locate_page(index)?)))
+            .collect()
+    }
+
+    /// Returns the distinct pages of `code_addresses`, in ascending order.
+    fn list_page_indexes(&self, code_addresses: impl Iterator<Item = u32>) -> Vec<usize> {
+        let mut indexes =
+            Vec::from_iter(code_addresses.map(|address| self.chunks.locate_code(address).0));
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes
+    }
+
+    fn iterate_coarse_blocks(
+        &self,
+        list_indexes: &[u32],
+    ) -> impl Iterator<Item = BlockAddress> + Clone {
+        let chunk_indexes =
+            list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
+        chunk_indexes.map(|index| self.chunks.get_chunk(index).coarse)
+    }
+
+    /// Returns the pages to download together with the coarse codes of `list_indexes`. See
+    /// [`Self::read_coarse_blocks`] for `are_nearest`.
+    fn find_list_pages(
         &self,
         run: &Run,
-        chunk_indexes: &[usize],
+        list_indexes: &[u32],
+        are_nearest: bool,
         loaded_pages: &LoadedPages,
     ) -> Vec<(usize, BlockAddress)> {
-        let mut pages = Vec::new();
-        for &chunk_index in chunk_indexes {
-            if !run.is_block_cached(self.chunks.get_chunk(chunk_index).pages) {
-                pages.extend(self.chunks.iterate_pages(chunk_index));
-            }
-        }
+        let list_count = match self.chunks.get_layout() {
+            CodeLayout::Interleaved => list_indexes.len(),
+            CodeLayout::Separate if are_nearest => NEAR_LIST_COUNT,
+            CodeLayout::Separate => 0,
+        };
+        let pages = (list_indexes.iter().take(list_count))
+            .flat_map(|&index| self.chunks.get_chunk_indexes(index))
+            .filter(|&chunk_index| !run.is_block_cached(self.chunks.get_chunk(chunk_index).pages))
+            .flat_map(|chunk_index| self.chunks.iterate_pages(chunk_index));
+        self.select_uncached_pages(run, pages.collect(), loaded_pages)
+    }
+
+    /// Returns those of `pages` that only the bucket has.
+    fn select_uncached_pages(
+        &self,
+        run: &Run,
+        mut pages: Vec<(usize, BlockAddress)>,
+        loaded_pages: &LoadedPages,
+    ) -> Vec<(usize, BlockAddress)> {
         pages.retain(|(index, address)| {
             !loaded_pages.pages.contains_key(index) && !run.is_block_cached(*address)
         });
@@ -332,6 +399,17 @@ impl VectorIndex {
         }
         Ok(blocks)
     }
+}
+
+/// Returns the indexes of the pages that bridge the short gaps between the ascending `pages`.
+fn list_gap_pages(pages: &[(usize, BlockAddress)]) -> Vec<usize> {
+    let mut indexes = Vec::new();
+    for [(left_index, left), (right_index, right)] in pages.array_windows() {
+        if right.offset.abs_diff(left.get_end()) <= MAX_PAGE_GAP_BYTES {
+            indexes.extend((*left_index..*right_index).step_by(GAP_PAGE_STRIDE).skip(1));
+        }
+    }
+    indexes
 }
 
 fn report_truncation(run: &Run) -> RunError {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use lantern_index::prefetch::prefetch;
-use lantern_index::vector::{CHUNK_VECTOR_COUNT, CoarseList, Quantizer, RowCode};
+use lantern_index::vector::{CHUNK_VECTOR_COUNT, CoarseList, FineFormat, Quantizer, RowCode};
 use lantern_scheduler::yield_if_due;
 use smallvec::SmallVec;
 
@@ -57,7 +57,7 @@ impl MemoryPart {
         }
         let quantizer = Quantizer::for_row_codes(field.metric, field.dimensions);
         // A row owns its fine code, so that needs no address.
-        let codes = CoarseList::decode(&quantizer, 0, &blocks, |_, _| 0);
+        let codes = CoarseList::decode(&quantizer, FineFormat::FourBits, 0, &blocks, |_, _| 0);
         self.field_caches.coarse_codes.insert_value(field_id, codes.expect("the blocks are new"))
     }
 }

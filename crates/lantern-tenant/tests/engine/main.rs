@@ -6,6 +6,7 @@ mod append_gate;
 mod blind_writes;
 mod bulk_patches;
 mod cases;
+mod code_layouts;
 mod corruption;
 mod explain;
 mod f16_vectors;

@@ -32,6 +32,11 @@ pub struct Owner {
     index: u64,
 }
 
+thread_local! {
+    /// The write version of the cluster of every [`Owner`] on this thread.
+    pub static WRITE_VERSION: std::cell::Cell<u8> = const { std::cell::Cell::new(u8::MAX) };
+}
+
 fn get_name() -> TenantName {
     TenantName::new("lab").unwrap()
 }
@@ -141,7 +146,7 @@ impl Owner {
         let cache_options = CacheOptions { memory_limit: cache_bytes, ..CacheOptions::default() };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
         let context = TenantContext::new(runtime.clone(), cache.clone(), options.clone())
-            .with_write_version(|| u8::MAX);
+            .with_write_version(|| WRITE_VERSION.get());
         let identity = NodeIdentity { address, instance_id: index };
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
         let stream = log.create_stream();

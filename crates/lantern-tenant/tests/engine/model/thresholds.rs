@@ -7,6 +7,7 @@ use lantern_threshold::{Shrinking, ShrunkThresholds, ThresholdCounts};
 use serde_json::json;
 
 use super::{Comparison, run_seeds};
+use crate::code_layouts::check_search_among_ties;
 use crate::support::{parse, upsert};
 
 impl Comparison {
@@ -83,6 +84,11 @@ fn tenant_with_shrunk_thresholds_matches_the_reference_model_on_both_sides_of_ea
             comparison.merge_many_row_files().await;
         }
         counts.borrow_mut().add_counts(thresholds.into_counts());
+        if seed == 0 {
+            let thresholds = ShrunkThresholds::new(Shrinking::All);
+            check_search_among_ties(100).await;
+            counts.borrow_mut().add_counts(thresholds.into_counts());
+        }
     });
     let list_uncovered =
         |name| counts.borrow().list_uncovered(&format!("crates/lantern-{name}/src"));
