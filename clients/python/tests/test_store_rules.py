@@ -447,3 +447,14 @@ def test_adding_a_document_again_keeps_its_edges(tenant, store_class):
     tenant.commit(Transaction().upsert_edge("review", "cites", "a"))
     store.add_ids(["a"])
     assert [edge["source"] for edge in tenant.query({"type": "edges"})["results"][0]["edges"]] == ["review"]
+
+
+@pytest.mark.parametrize("filter", [{}, {"text": "log"}])
+def test_marking_takes_no_document_that_has_only_the_vector_of_another_store(tenant, filter):
+    first_store, second_store = (langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field=name) for name in "ab")
+    vectors = {"first": {"a": [1, 0]}, "second": {"b": [1, 0]}, "no vector": {}}
+    tenant.load({"id": row_id, "text": "log", **fields} for row_id, fields in vectors.items())
+    marked_counts = first_store.mark_documents(filter), second_store.mark_documents()
+    first_store.delete(delete_all=True)
+    assert list(read_fields(tenant)) == ["second"]
+    assert marked_counts == (2, 1)

@@ -253,10 +253,15 @@ class LanternVectorStore(VectorStore):
         """Makes rows that name no store, such as those of release 0.4.0, this store's. Returns their count.
 
         It takes those with the text field that match `filter`, or by default those with this store's vector.
+        It never takes a row that has only other vectors, which may be another store's document.
         """
         self._check_filter_paths(filter or {})
-        selection: Filter = {self._vector_field: {"$exists": True}} if filter is None else filter
-        unmarked_rows = [self._owner_filter, {OWNER_FIELD: {"$exists": False}}, *([selection] if selection else [])]
+        selection: Filter = {self._vector_field: {"$exists": True}}
+        if filter is not None:
+            vector_fields = {self._vector_field, *self._schema.read_vector_fields()}
+            has_no_vector: Filter = {name: {"$exists": False} for name in sorted(vector_fields)}
+            selection = {"$and": [{"$or": [selection, has_no_vector]}, *([filter] if filter else [])]}
+        unmarked_rows = [self._owner_filter, {OWNER_FIELD: {"$exists": False}}, selection]
         return StoreWriter(self._tenant).mark_rows({"$and": unmarked_rows}, {OWNER_FIELD: self._vector_field})
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
