@@ -80,6 +80,36 @@ def assert_refused_as_repeated(run_command, tenant, *arguments):
     run_command("import", "--generate-ids", *arguments)
 
 
+@pytest.fixture
+def released_files(tmp_path):
+    """The files whose generated ids these tests have from earlier releases."""
+    for month in ("09", "10"):
+        (tmp_path / f"events/month={month}").mkdir(parents=True)
+        (tmp_path / f"events/month={month}/part.jsonl").write_text('{"count": 1}\n')
+    (tmp_path / "notes.csv").write_text("Title,Body\na,b\n")
+    (tmp_path / "log.csv").write_text("name,zip\na,10000\n")
+    pq.write_table(pa.table({"point": [[0.1, 0.2]]}), tmp_path / "points.parquet")
+
+
+@pytest.mark.usefixtures("released_files")
+@pytest.mark.parametrize(
+    ("arguments", "released_ids"),
+    [
+        ("events", ["16d8b622da914a3caf70afb59719e28a", "f710cf8bbf52a0b21e4e26c781511ece"]),
+        ("--text body notes.csv", ["d0c7de2701c6f4023dcbf60b77a4f33b"]),
+        ("points.parquet", ["264715b2918d55133495a59e398fe0f0"]),
+        ("log.csv", ["2981075ded2bfafbac9a29877acbda36"]),
+    ],
+)
+def test_file_that_release_0_4_1_has_imported_keeps_its_ids(run_command, tenant, arguments, released_ids):
+    tenant.put_schema()
+    tenant.load([{"id": released_ids[0]}])
+    run_command("import", "--generate-ids", *arguments.split())
+    rows = [json.loads(line) for line in run_command("export").splitlines()[1:-1]]
+    assert [(row["id"], bool(row["fields"])) for row in rows] == [(row_id, True) for row_id in released_ids]
+
+
+@pytest.mark.usefixtures("released_files")
 @pytest.mark.parametrize(
     ("arguments", "released_id", "row_count"),
     [
@@ -90,20 +120,11 @@ def assert_refused_as_repeated(run_command, tenant, *arguments):
     ],
 )
 def test_file_that_release_0_2_0_has_imported_is_not_stored_twice(
-    run_command, tenant, tmp_path, arguments, released_id, row_count
+    run_command, tenant, arguments, released_id, row_count
 ):
-    for month in ("09", "10"):
-        (tmp_path / f"events/month={month}").mkdir(parents=True)
-        (tmp_path / f"events/month={month}/part.jsonl").write_text('{"count": 1}\n')
-    (tmp_path / "notes.csv").write_text("Title,Body\na,b\n")
-    (tmp_path / "log.csv").write_text("name,zip\na,10000\n")
-    pq.write_table(pa.table({"point": [[0.1, 0.2]]}), tmp_path / "points.parquet")
     tenant.put_schema()
     tenant.load([{"id": released_id}])
-    try:
-        run_command("import", "--generate-ids", *arguments.split())
-    except subprocess.CalledProcessError:
-        assert_refused_as_repeated(run_command, tenant, *arguments.split())
+    assert_refused_as_repeated(run_command, tenant, *arguments.split())
     assert tenant.describe()["row_count"] == row_count
 
 

@@ -20,10 +20,12 @@ def input_directory(tmp_path):
 @pytest.mark.parametrize("quota_name", ["commits_per_second", "queries_per_second"])
 def test_import_waits_for_a_rate_quota(run_command, tenant, input_directory, quota_name):
     tenant.put_schema()
-    tenant.load([{"id": "other"}])
+    # The scan of these ids takes four queries, which exceed the burst of the quota.
+    stored_row_count = 30_001
+    tenant.load({"id": index} for index in range(stored_row_count))
     tenant.put_settings({"quotas": {quota_name: 1}})
     run_command("import", "--generate-ids", "--column-type=year=string", "--timeout=5s", input_directory)
-    assert tenant.describe()["row_count"] == BATCH_COUNT + 1
+    assert tenant.describe()["row_count"] == BATCH_COUNT + stored_row_count
 
 
 def test_import_fails_with_a_rate_quota_of_zero(run_command, tenant, input_directory):
