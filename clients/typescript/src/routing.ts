@@ -79,6 +79,7 @@ function isValidResult(method: string, path: string, result: object): boolean {
   if (method === "GET") return !["incarnation", "generation"].includes(route) || "incarnation" in result;
   if (method === "DELETE" && route === "pins") return "id" in result;
   if (route === "settings") return "quotas" in result;
+  if (path === "/v1/cluster/eviction-suspension") return "suspended_until_ms" in result;
   if (path === "/v1/query") return "positions" in result;
   return (route === "resolve" ? "outcome" : "position") in result;
 }

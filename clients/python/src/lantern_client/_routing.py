@@ -126,6 +126,8 @@ def is_valid_result(call: Call[Any], body: Mapping[str, Any]) -> bool:
             return "quotas" in body
         case _, ["resolve"]:
             return "outcome" in body
+        case _ if call.path == "/v1/cluster/eviction-suspension":
+            return "suspended_until_ms" in body
     return ("positions" if call.path == "/v1/query" else "position") in body
 
 
