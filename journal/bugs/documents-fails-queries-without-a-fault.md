@@ -1,4 +1,4 @@
-# `documents` fails queries without a fault (open)
+# `documents` fails queries without a fault
 
 **Found by** the benchmark. `lantern bench documents --seed 1` on two nodes failed 4% of its queries and 3 commits.
 
@@ -14,9 +14,9 @@ In the second run, `lantern_cache_excess_bytes` rose steadily to 490 MiB on each
 The bulk-loaded tenant gets 5% of the queries, but the other tenants had 86 to 94% of the failures. By reading, that follows from the order of `CacheUse`: all indexes, then the payload of cache homes, and only then the payload of undivided tenants,
 whatever their query rates. So the large tenant evicts the payload of its neighbours.
 
-**Not fixed.** Payload should get space by its queries for each byte across those classes. A cache home does not know its tenant's query rate, so the plan would have to carry it. I did not try that.
+**Fix.** Space now goes to [whole tenants](../whole-tenants.md) by their queries for each byte, and the plan carries that ratio for tenants with cache homes.
 
-**Test.** `tenant_that_exceeds_all_caches_evicts_no_rows_of_busier_neighbours` is expected to fail. Two simulated nodes have caches of 24 MiB, and the bucket allows 100 reads a second. Four tenants of 4 MB get 30 queries a second each, and a large one gets one.
+**Test.** `tenant_that_exceeds_all_caches_evicts_no_rows_of_busier_neighbours` failed until the caches [chose whole tenants](../whole-tenants.md). Two simulated nodes have caches of 24 MiB, and the bucket allows 100 reads a second. Four tenants of 4 MB get 30 queries a second each, and a large one gets one.
 If that has 8 MB, no query of the neighbours fails. If it has 60 MB, `bucket_reads` refuses 1,655 to 1,714 of their 2,400 queries, over eight seeds. Any other failure of theirs fails the test.
 
 My first version had no disk cache, and refused no query. The neighbours' rows stayed in memory there, so the test needs a disk cache and a memory cache that is too small for them.

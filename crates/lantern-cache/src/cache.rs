@@ -16,16 +16,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use lantern_bucket::{Bucket, Payload, Priority};
 use lantern_runtime::Runtime;
 use lantern_scheduler::Counter;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
-    disk::{
-        DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, compute_file_charge, read_free_bytes,
-    },
+    disk::{DiskTier, FreeBytesReader, WriteSource, read_free_bytes},
     disk_queue::{DiskQueue, OPERATION_TIMEOUT, ThreadUse},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
+    retention::WriterRanges,
     writeback::{WRITEBACK_DELAY, Writeback, write_dirty_pages},
 };
 
@@ -99,6 +98,7 @@ pub(crate) struct CacheState {
     pub(crate) remote_objects: Mutex<VecDeque<ObjectHandle>>,
     /// The objects that merges have uploaded since the last call of `take_merge_outputs`.
     merge_outputs: Mutex<Vec<ObjectHandle>>,
+    pub(crate) writer_ranges: RwLock<WriterRanges>,
     pub(crate) home_hit_count: AtomicU64,
     pub(crate) home_error_count: AtomicU64,
     pub(crate) served_block_count: AtomicU64,
@@ -136,6 +136,7 @@ impl Cache {
             homes: OnceLock::new(),
             remote_objects: Mutex::default(),
             merge_outputs: Mutex::default(),
+            writer_ranges: RwLock::default(),
             home_hit_count: AtomicU64::new(0),
             home_error_count: AtomicU64::new(0),
             served_block_count: AtomicU64::new(0),
@@ -227,29 +228,6 @@ impl Cache {
         }
         let pieces = split_range(object, range).filter(|piece| self.needs_download(object, piece));
         pieces.map(|piece| piece.end - piece.start).sum()
-    }
-
-    /// Returns the space that retaining `range` takes, in addition to that of the bytes before it. The
-    /// index of a small object takes a whole page, which can be many times its length.
-    pub fn count_space_bytes(&self, object: &ObjectHandle, range: &Range<u64>) -> u64 {
-        let get_prefix_bytes = |end: u64| match end > 0 && self.0.disk.is_some() {
-            true => compute_file_charge(object, end.next_multiple_of(PAGE_SIZE)),
-            false => end,
-        };
-        get_prefix_bytes(range.end) - get_prefix_bytes(range.start)
-    }
-
-    /// Has the disk tier evict everything else first, until the next call. Each of `prefixes` is an
-    /// object and the offset up to which it is retained.
-    pub fn retain_prefixes<'a>(&self, prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>) {
-        let Some(disk) = &self.0.disk else { return };
-        disk.set_retained_ends(collect_prefix_ends(prefixes));
-    }
-
-    /// Like [`Self::retain_prefixes`], but these are evicted before any of those.
-    pub fn prefer_prefixes<'a>(&self, prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>) {
-        let Some(disk) = &self.0.disk else { return };
-        *disk.preferred_ends.lock() = Arc::new(collect_prefix_ends(prefixes));
     }
 
     /// Caches an object that this process has built, so that it is never downloaded.
@@ -456,18 +434,6 @@ impl Cache {
             tracing::warn!(key = ?object.key, %error, error_count, "cache copy is unusable");
         }
     }
-}
-
-/// Returns the end of the longest of `prefixes` for each object id, rounded up to a page.
-fn collect_prefix_ends<'a>(
-    prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>,
-) -> foldhash::HashMap<u128, u64> {
-    let mut ends = foldhash::HashMap::default();
-    for (object, end) in prefixes {
-        let max_end = ends.entry(object.id).or_default();
-        *max_end = end.next_multiple_of(PAGE_SIZE).max(*max_end);
-    }
-    ends
 }
 
 /// Divides `range` into the pieces that one GET each downloads.

@@ -1,10 +1,11 @@
-//! The disk tier: one sparse file for each object, evicted in CLOCK order. A file whose index
-//! is retained loses only its payload.
+//! The disk tier: one sparse file for each object, evicted in CLOCK order. A file with retained
+//! ranges loses only its other bytes.
 //!
 //! Nothing is synced and nothing read from here is trusted: the caller verifies every block.
 //! After a restart, each file is reused up to its first hole, which keeps the indexes of standbys
 //! and readers. Not every block's checksum covers its object, so a file ends with the object's id.
 
+mod eviction;
 mod files;
 mod removals;
 
@@ -27,12 +28,12 @@ use parking_lot::{Mutex, RwLock};
 
 use self::{
     files::{
-        COMPLETE_EXTENSION, PARTIAL_EXTENSION, configure_reads, erase_suffix, is_in_memory,
-        parse_file_name, preallocate_range, read_range, recover_prefix,
+        COMPLETE_EXTENSION, PARTIAL_EXTENSION, configure_reads, is_in_memory, parse_file_name,
+        preallocate_range, read_range, recover_prefix,
     },
     removals::PendingRemovals,
 };
-use crate::ObjectHandle;
+use crate::{ObjectHandle, retention::RetainedRanges};
 
 /// Large objects are downloaded and tracked in pages of this size; one adds 0.2 ms to a GET.
 pub(crate) const PAGE_SIZE: u64 = 16 << 10;
@@ -49,10 +50,6 @@ const ALLOCATION_UNIT: u64 = 4096;
 
 /// What the name of one file takes of its directory, with the slack of the directory's blocks.
 const DIRECTORY_ENTRY_BYTES: u64 = 128;
-
-/// The index of an object that this process has built is retained for this long. The retained
-/// prefixes can name it only after its checkpoint has been installed.
-const BUILT_INDEX_RETENTION: Duration = Duration::from_secs(5);
 
 /// The tier takes this share of the space that the file system has for it. The rest covers the
 /// writes in progress, which are charged before they are allocated.
@@ -83,11 +80,14 @@ pub(crate) struct DiskTier {
     usage: Mutex<Usage>,
     /// The sum of the files' charges. Both change only under `usage`.
     size: AtomicU64,
-    /// By object id, the length of the prefix that is evicted last, whether it is read or not. A
-    /// standby's copies are not read until a takeover.
-    retained_ends: Mutex<Arc<foldhash::HashMap<u128, u64>>>,
-    /// The same for prefixes that are evicted just before the retained ones.
+    /// By object id, the bytes that are evicted last, whether they are read or not. A standby's
+    /// copies are not read until a takeover.
+    pub(crate) retained_ranges: Mutex<Arc<foldhash::HashMap<u128, RetainedRanges>>>,
+    /// By object id, the length of a prefix that is evicted just before the retained ranges.
     pub(crate) preferred_ends: Mutex<Arc<foldhash::HashMap<u128, u64>>>,
+    /// Rises after pages of any file have been marked as absent, and before their bytes are erased.
+    /// A read during which it has not changed has therefore seen no erased byte, without any lock.
+    truncation_count: AtomicU64,
     descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
     pending_removals: PendingRemovals,
     /// Is set once the files of earlier processes have been adopted. No file is created before that.
@@ -122,6 +122,14 @@ struct FileEntry {
     descriptor: Weak<File>,
 }
 
+/// Space that has been charged to `file` for one write.
+struct SpaceReservation {
+    file: Arc<CachedFile>,
+    descriptor: Arc<File>,
+    /// The [`CachedFile::version`] at that time.
+    version: u64,
+}
+
 struct CachedFile {
     object: ObjectHandle,
     /// Distinguishes successive files of one object, so a late write never lands in a newer one.
@@ -134,6 +142,9 @@ struct CachedFile {
     read_count: AtomicU8,
     /// When this process built the object, if it did.
     build_time: OnceLock<Duration>,
+    /// The number of its truncations. A truncation or a rename takes the exclusive lock, after `usage`.
+    /// Writes take the shared one, and so do the reads that may have overlapped either.
+    version: RwLock<u64>,
     /// One bit for each page that has been written.
     pages: Box<[AtomicU64]>,
 }
@@ -143,13 +154,6 @@ impl CachedFile {
         for index in get_page_indexes(range) {
             self.pages[index / 64].fetch_or(1 << (index % 64), Ordering::Release);
         }
-    }
-
-    /// Returns the end of the index, if there is one and [`BUILT_INDEX_RETENTION`] applies to it.
-    fn find_built_index_end(&self, now: Duration) -> Option<u64> {
-        self.build_time.get().filter(|time| now < **time + BUILT_INDEX_RETENTION)?;
-        let end = self.object.payload_offset?;
-        (end > 0).then(|| end.next_multiple_of(PAGE_SIZE))
     }
 
     /// `range` must start at a page.
@@ -181,7 +185,8 @@ impl DiskTier {
             files: RwLock::default(),
             usage: Mutex::default(),
             size: AtomicU64::new(0),
-            retained_ends: Mutex::default(),
+            retained_ranges: Mutex::default(),
+            truncation_count: AtomicU64::new(0),
             preferred_ends: Mutex::default(),
             descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
             pending_removals: PendingRemovals::default(),
@@ -265,8 +270,43 @@ impl DiskTier {
     }
 
     /// Reads `range` if it is cached. Unless `may_block` is set, a read that would wait for the
-    /// device fails with `WouldBlock`.
+    /// device fails with `WouldBlock`. A concurrent eviction causes a miss, and no other error.
     pub(crate) fn read(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        may_block: bool,
+    ) -> io::Result<Option<Bytes>> {
+        let truncation_count = self.truncation_count.load(Ordering::SeqCst);
+        match self.read_without_lock(object, range.clone(), may_block) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
+            Ok(bytes) if self.truncation_count.load(Ordering::SeqCst) == truncation_count => {
+                Ok(bytes)
+            }
+            _ => self.read_with_lock(object, range, may_block),
+        }
+    }
+
+    /// Repeats a read that may have overlapped the truncation, the rename or the removal of its file.
+    #[cold]
+    fn read_with_lock(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        may_block: bool,
+    ) -> io::Result<Option<Bytes>> {
+        let find_file = || self.files.read().get(&object.id).map(|entry| entry.file.clone());
+        let Some(file) = find_file() else { return Ok(None) };
+        let _version = match may_block {
+            true => file.version.read(),
+            false => file.version.try_read().ok_or(io::ErrorKind::WouldBlock)?,
+        };
+        let result = self.read_without_lock(object, range, may_block);
+        let is_removed = find_file().is_none_or(|current| current.number != file.number);
+        if is_removed { Ok(None) } else { result }
+    }
+
+    fn read_without_lock(
         &self,
         object: &ObjectHandle,
         range: Range<u64>,
@@ -327,9 +367,17 @@ impl DiskTier {
         self.recover_directory()?;
         let size: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let range = offset..offset + size;
-        let Some((file, descriptor)) = self.reserve_space(object, &range, now)? else {
+        let Some(SpaceReservation { file, descriptor, version }) =
+            self.reserve_space(object, &range, now)?
+        else {
             return Ok(());
         };
+        let current_version = file.version.read();
+        if *current_version != version {
+            // A truncation has released the reserved space.
+            drop(current_version);
+            return self.write(object, offset, chunks, source, now);
+        }
         if source == WriteSource::Build {
             file.build_time.get_or_init(|| now);
         }
@@ -344,11 +392,15 @@ impl DiskTier {
             }
         }
         file.mark_written(&range);
+        drop(current_version);
         if file.contains(&(0..object.size)) {
             let usage = self.usage.lock();
             let is_registered =
                 usage.files_by_key.get(&object.key).is_some_and(|other| Arc::ptr_eq(other, &file));
-            if is_registered && !file.is_complete.load(Ordering::Acquire) {
+            let is_complete = file.is_complete.load(Ordering::Acquire);
+            // A truncation may have preceded the lock.
+            if is_registered && !is_complete && file.contains(&(0..object.size)) {
+                let _version = file.version.write();
                 let complete_path = self.format_path(&file, COMPLETE_EXTENSION);
                 fs::rename(self.format_path(&file, PARTIAL_EXTENSION), complete_path)?;
                 file.is_complete.store(true, Ordering::Release);
@@ -360,15 +412,6 @@ impl DiskTier {
     pub(crate) fn remove_object(&self, key: &str) {
         let removed_file = self.unregister_file(&mut self.usage.lock(), key);
         self.delete_files(removed_file);
-    }
-
-    /// Evicts the bytes of the object with `key` from the offset `end` on.
-    pub(crate) fn truncate_object(&self, key: &str, end: u64) {
-        let truncate = |file: &Arc<_>| self.truncate_file(file, end.next_multiple_of(PAGE_SIZE));
-        if end == 0 || matches!(self.usage.lock().files_by_key.get(key).map(truncate), Some(Err(_)))
-        {
-            self.remove_object(key);
-        }
     }
 
     pub(crate) fn remove_prefix(&self, prefix: &str) {
@@ -392,111 +435,20 @@ impl DiskTier {
         self.size.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn set_retained_ends(&self, ends: foldhash::HashMap<u128, u64>) {
-        *self.retained_ends.lock() = Arc::new(ends);
-    }
-
-    /// Evicts files until `range` fits and returns the file to write, unless that is unnecessary
-    /// or impossible. Only a retained range evicts a retained one.
-    fn reserve_space(
-        &self,
-        object: &ObjectHandle,
-        range: &Range<u64>,
-        now: Duration,
-    ) -> io::Result<Option<(Arc<CachedFile>, Arc<File>)>> {
-        let cached_bytes =
-            self.files.read().get(&object.id).map(|entry| entry.file.count_cached_bytes(range));
-        let charge = match cached_bytes {
-            Some(bytes) => (range.end - range.start - bytes).next_multiple_of(ALLOCATION_UNIT),
-            None => compute_file_charge(object, range.end - range.start),
-        };
-        if charge > self.max_limit || charge == 0 {
-            return Ok(None);
-        }
-        let limit = self.update_limit();
-        if charge > limit {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        let mut usage = self.usage.lock();
-        let (mut evicted_files, retained_ends) = (Vec::new(), self.retained_ends.lock().clone());
-        let preferred_ends = self.preferred_ends.lock().clone();
-        // Two passes over the queue evict every file that is not retained, preferred or newly built,
-        // and a third one the preferred and the newly built ones.
-        let pass_length = usage.eviction_queue.len();
-        let mut remaining_skip_count = 3 * pass_length;
-        let is_retained = retained_ends.get(&object.id).is_some_and(|end| range.start < *end);
-        let mut has_space = true;
-        while self.get_size() + charge + usage.get_directory_bytes() > limit
-            && let Some((key, number)) = usage.eviction_queue.pop_front()
-        {
-            let Some(file) = usage.files_by_key.get(&key).filter(|file| file.number == number)
-            else {
-                continue;
-            };
-            let built_end =
-                file.find_built_index_end(now).filter(|_| remaining_skip_count > pass_length);
-            let retained_end = retained_ends.get(&file.object.id).copied().or(built_end);
-            let preferred_end =
-                preferred_ends.get(&file.object.id).filter(|_| remaining_skip_count > pass_length);
-            let retained_end = retained_end.max(preferred_end.copied());
-            // Reads of a retained index must not protect the payload behind it.
-            if remaining_skip_count > 0
-                && (retained_end.is_some_and(|end| self.truncate_file(file, end).is_ok())
-                    || file.is_referenced.swap(false, Ordering::Relaxed))
-            {
-                remaining_skip_count -= 1;
-                usage.eviction_queue.push_back((key, number));
-            } else if !is_retained && retained_ends.contains_key(&file.object.id) {
-                usage.eviction_queue.push_back((key, number));
-                has_space = false;
-                break;
-            } else {
-                evicted_files.extend(self.unregister_file(&mut usage, &key));
-            }
-        }
-        let reservation = has_space.then(|| self.charge_file(&mut usage, object, charge));
-        drop(usage);
-        self.delete_files(evicted_files);
-        reservation.transpose()
-    }
-
-    /// Evicts the pages from the offset `end` on. The caller holds `usage`. A concurrent read or
-    /// write of them ends in a failed verification, which discards the file.
-    fn truncate_file(&self, file: &CachedFile, end: u64) -> io::Result<()> {
-        let charge = file.charge.load(Ordering::Relaxed);
-        let new_charge = compute_file_charge(&file.object, end);
-        if charge <= new_charge {
-            return Ok(());
-        }
-        let descriptor = self.open_descriptor(file)?;
-        let was_complete = file.is_complete.load(Ordering::Acquire);
-        for (first_page, word) in (0..).step_by(64).zip(&file.pages) {
-            let page_count = (end / PAGE_SIZE).saturating_sub(first_page).min(64);
-            let pages = if was_complete { u64::MAX } else { word.load(Ordering::Acquire) };
-            word.store(pages & !u64::MAX.unbounded_shl(page_count as u32), Ordering::Release);
-        }
-        if was_complete {
-            fs::rename(self.get_path(file), self.format_path(file, PARTIAL_EXTENSION))?;
-            file.is_complete.store(false, Ordering::Release);
-        }
-        file.charge.store(new_charge, Ordering::Relaxed);
-        self.size.fetch_sub(charge - new_charge, Ordering::Relaxed);
-        erase_suffix(&descriptor, &file.object, end)
-    }
-
     fn charge_file(
         &self,
         usage: &mut Usage,
         object: &ObjectHandle,
         charge: u64,
-    ) -> io::Result<(Arc<CachedFile>, Arc<File>)> {
+    ) -> io::Result<SpaceReservation> {
         if let Some(file) = usage.files_by_key.get(&object.key) {
             // Overlapping writes must not be charged beyond the size of the object.
             let max_charge = file.object.size.next_multiple_of(ALLOCATION_UNIT);
             let charge = charge.min(max_charge - file.charge.load(Ordering::Relaxed));
             file.charge.fetch_add(charge, Ordering::Relaxed);
             self.size.fetch_add(charge, Ordering::Relaxed);
-            return Ok((file.clone(), self.open_descriptor(file)?));
+            let (descriptor, version) = (self.open_descriptor(file)?, *file.version.read());
+            return Ok(SpaceReservation { file: file.clone(), descriptor, version });
         }
         // The cache directory may be emptied at any time.
         fs::create_dir_all(&self.directory)?;
@@ -507,7 +459,7 @@ impl DiskTier {
             configure_reads(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
         descriptor.write_all_at(&object.id.to_le_bytes(), object.size)?;
         self.descriptors.insert(number, descriptor.clone());
-        Ok((file, descriptor))
+        Ok(SpaceReservation { file, descriptor, version: 0 })
     }
 
     fn register_file(
@@ -526,6 +478,7 @@ impl DiskTier {
             is_referenced: AtomicBool::new(false),
             read_count: AtomicU8::new(0),
             build_time: OnceLock::new(),
+            version: RwLock::new(0),
             pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         });
         let Usage { files_by_key, eviction_queue, .. } = usage;

@@ -16,6 +16,7 @@ mod memory;
 mod object;
 mod read;
 mod resident;
+mod retention;
 mod shard;
 mod writeback;
 
@@ -27,3 +28,4 @@ pub use homes::CacheHomes;
 pub use object::{CacheError, ObjectHandle, StoredObject};
 pub use read::BlockSlot;
 pub use resident::{ResidentGuard, ResidentTable, Retention};
+pub use retention::RetainedRanges;

@@ -108,8 +108,12 @@ impl Cache {
         Counter::Blocks.add_count(empty_count);
         slots.sort_unstable_by_key(|slot| (slot.payload.is_some(), slot.object.id, slot.range));
         let mut unfinished_reads = Vec::new();
+        let is_writer = !resolve_priority(options.priority).get_class().is_optional();
         for slots in slots[..empty_count].chunk_by_mut(|a, b| a.object.id == b.object.id) {
             let (object, (blocked_spans, missing_indexes)) = (slots[0].object, Default::default());
+            if is_writer {
+                self.record_writer_reads(object, slots.iter().map(|slot| slot.range));
+            }
             let mut read =
                 BlockRead { cache: self, object, options, slots, blocked_spans, missing_indexes };
             read.read_without_blocking();

@@ -274,7 +274,7 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
     let list_cached =
         || handles.map(|handle| cache.count_missing_bytes(handle, 0..handle.get_size()) == 0);
     let prefixes = handles.map(|handle| (handle, handle.get_size()));
-    cache.retain_prefixes(prefixes.into_iter().take(1));
+    cache.retain_ranges([], prefixes.into_iter().take(1));
     for object in &objects {
         cache.insert_object(&object.handle, object.content.clone()).await;
         object
@@ -286,7 +286,7 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
             .await;
     }
     assert_eq!(list_cached(), [true, false, true]);
-    cache.retain_prefixes(prefixes.into_iter());
+    cache.retain_ranges([], prefixes.into_iter());
     cache.insert_object(handles[1], objects[1].content.clone()).await;
     assert_eq!(list_cached(), [false, true, true]);
 }
@@ -318,13 +318,13 @@ async fn preferred_object_is_evicted_after_others_and_before_a_retained_one() {
     let list_cached =
         || handles.map(|handle| cache.count_missing_bytes(handle, 0..handle.get_size()) == 0);
     let [retained, preferred, other, new] = handles.map(|handle| (handle, handle.get_size()));
-    cache.retain_prefixes([retained].into_iter());
+    cache.retain_ranges([], [retained].into_iter());
     cache.prefer_prefixes([preferred].into_iter());
     for object in &objects {
         cache.insert_object(&object.handle, object.content.clone()).await;
     }
     assert_eq!(list_cached(), [true, true, false, true]);
-    cache.retain_prefixes([retained, other, new].into_iter());
+    cache.retain_ranges([], [retained, other, new].into_iter());
     cache.insert_object(handles[2], objects[2].content.clone()).await;
     assert_eq!(list_cached(), [true, false, true, true]);
 }
@@ -335,7 +335,7 @@ async fn retained_objects_yield_neither_to_another_object_nor_to_their_own_cache
     let cache = fixture.open_cache(2_200_000);
     let [first, second, other] = ["a", "b", "c"].map(|key| fixture.store_object(key, 100));
     let size = first.handle.get_size();
-    cache.retain_prefixes([&first, &second].map(|object| (&object.handle, size)).into_iter());
+    cache.retain_ranges([], [&first, &second].map(|object| (&object.handle, size)).into_iter());
     cache.insert_object(&first.handle, first.content.clone()).await;
     cache.prefetch_range(&second.handle, 0..size / 2, Priority::Warming).await.unwrap();
     for object in [&second, &other] {
@@ -373,7 +373,7 @@ async fn payload_is_evicted_while_the_retained_index_of_its_object_stays() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(1_500_000);
     let [run, other] = ["run", "other"].map(|key| fixture.store_object(key, 100));
-    cache.retain_prefixes([(&run.handle, run.ranges[20].offset)].into_iter());
+    cache.retain_ranges([], [(&run.handle, run.ranges[20].offset)].into_iter());
     for object in [&run, &other] {
         cache.insert_object(&object.handle, object.content.clone()).await;
     }
@@ -393,8 +393,10 @@ async fn index_without_its_payload_is_reused_after_a_restart() {
     let cache = fixture.open_cache(1_900_000);
     let [prefetched, truncated, other] = ["a", "b", "c"].map(|key| fixture.store_object(key, 100));
     let index_end = prefetched.ranges[20].offset;
-    cache
-        .retain_prefixes([&prefetched, &truncated].map(|run| (&run.handle, index_end)).into_iter());
+    cache.retain_ranges(
+        [],
+        [&prefetched, &truncated].map(|run| (&run.handle, index_end)).into_iter(),
+    );
     cache.prefetch_range(&prefetched.handle, 0..index_end, Priority::Warming).await.unwrap();
     prefetched.assert_blocks(&cache, &[70], TRANSIENT).await;
     for object in [&truncated, &other] {
@@ -554,4 +556,32 @@ async fn writers_download_an_index_in_large_pieces_only_while_reads_are_scarce()
         count_downloaded_bytes("e", Priority::Blob, vec![INDEX_BLOCK_COUNT + 5]).await.1
             <= 32 << 10
     );
+}
+
+#[lantern_virtual_time::test]
+async fn ends_of_an_index_that_a_checkpoint_has_read_survive_evictions() {
+    const CHECKPOINT: ReadOptions = ReadOptions { priority: Priority::Checkpoint, ..TRANSIENT };
+    let fixture = Fixture::new();
+    let (cache, mut run) = (fixture.open_cache(3 << 20), fixture.store_object("run", 200));
+    run.handle = run.handle.with_payload_offset(run.ranges[100].offset);
+    cache.prefetch_object(&run.handle, Priority::Warming).await.unwrap();
+    run.assert_blocks(&cache, &[3, 90, 150], CHECKPOINT).await;
+    run.assert_blocks(&cache, &[40], TRANSIENT).await;
+    let writer_ranges = cache.collect_writer_ranges([&run.handle].into_iter()).into_iter();
+    let writer_ranges = writer_ranges.map(|(object, ranges)| (object.get_id(), ranges));
+    cache.retain_ranges(writer_ranges, std::iter::empty());
+    for key in ["first", "second", "third"] {
+        let object = fixture.store_object(key, 200);
+        cache.prefetch_object(&object.handle, Priority::Warming).await.unwrap();
+    }
+    let download_count = fixture.count_downloads();
+    run.assert_blocks(&cache, &[0, 1, 2, 3, 90, 95, 99], TRANSIENT).await;
+    assert_eq!(fixture.count_downloads(), download_count);
+    for index in [10, 40, 80, 150] {
+        assert!(!cache.is_block_cached(&run.handle, run.ranges[index]), "block {index}");
+    }
+    let count_file_bytes = |path| fs::metadata(path).unwrap().blocks() * 512;
+    let file_bytes: u64 = fixture.list_files().into_iter().map(count_file_bytes).sum();
+    assert!(file_bytes <= 3 << 20, "{file_bytes}");
+    assert_eq!(cache.get_metrics().disk_error_count, 0);
 }

@@ -57,6 +57,8 @@ pub struct NodeMetrics {
     pub cold_bytes: u64,
     /// The bytes that queries read on this node, and that do not fit its cache.
     pub excess_bytes: u64,
+    /// How much larger its cache would have to be for all tenants that are queried steadily.
+    pub cache_shortage_bytes: u64,
     pub tail_bytes: u64,
     pub tail_segment_count: u64,
     pub runs: RunMetrics,
@@ -137,6 +139,7 @@ impl Node {
             bucket_usage: self.0.context.cache.get_bucket().get_usage(),
             reader_lag_record_count: self.0.router.executor.get_reader_lag(),
             excess_bytes: self.0.placement.get_excess_bytes(),
+            cache_shortage_bytes: self.0.placement.get_shortage_bytes(),
             takeovers_total: counters.takeovers.get_value(),
             moves_total: counters.moves.get_value(),
             idle_releases_total: counters.idle_releases.get_value(),

@@ -1,5 +1,6 @@
 //! Assembles the cluster status from the reports of all members.
 
+mod cache_shortage;
 mod evictions;
 mod verdict;
 mod zone_capacity;
@@ -42,6 +43,8 @@ pub(crate) struct NodeReport {
     pub traffic: TrafficCounts,
     #[serde(default, with = "lantern_api::tagged_only")]
     pub bucket_error_percent: Option<u64>,
+    #[serde(default)]
+    cache_shortage_bytes: u64,
 }
 
 impl Node {
@@ -66,6 +69,8 @@ impl Node {
             ..ClusterStatus::default()
         };
         let (mut failures, mut traffic) = (FailureRecords::default(), TrafficCounts::default());
+        let shortages = reports.iter().flatten().map(|report| report.cache_shortage_bytes);
+        status.warnings.extend(cache_shortage::find_shortage_warning(shortages));
         for (member, report) in view.members.iter().zip(reports) {
             let bucket_error_percent =
                 report.as_ref().and_then(|report| report.bucket_error_percent);
@@ -190,6 +195,7 @@ impl Node {
             failures: self.0.context.failures.get_records(),
             traffic: self.0.traffic.sum_window(),
             bucket_error_percent: self.0.context.cluster.find_bucket_error_percent(),
+            cache_shortage_bytes: metrics.cache_shortage_bytes,
         }
     }
 }

@@ -241,6 +241,11 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
         ("cache_disk_bytes", "Size of the disk cache", node.cache.disk_bytes),
         ("cold_bytes", "Runs that queries need and the cache lacks", node.cold_bytes),
         ("cache_excess_bytes", "Runs that queries need and that do not fit", node.excess_bytes),
+        (
+            "cache_shortage_bytes",
+            "Cache that steadily queried tenants lack",
+            node.cache_shortage_bytes,
+        ),
         ("pending_merges", "Background merges that run or wait", node.tenant.pending_merge_count),
         ("pending_merge_bytes", "Bytes that they will write", node.tenant.pending_merge_bytes),
         (

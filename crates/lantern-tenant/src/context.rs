@@ -26,6 +26,7 @@ use crate::{
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
     options::{NODE_HOLD_DIVISOR, create_hold_budget},
+    read_gate::ReadGate,
     tombstone_collection::TombstoneCollector,
 };
 
@@ -83,6 +84,7 @@ pub struct TenantContext {
     pub(crate) cursors: Arc<CursorRegistry>,
     /// When the slow queries of the last second were logged.
     pub(crate) slow_query_log_times: Arc<parking_lot::Mutex<Vec<Duration>>>,
+    pub(crate) read_gate: Arc<ReadGate>,
     pub(crate) deletion_queue: DeletionQueue,
     pub(crate) object_listing: Arc<SharedListing>,
     pub(crate) tombstone_collector: Arc<TombstoneCollector>,
@@ -135,6 +137,7 @@ impl TenantContext {
             ledger,
             options: Arc::new(options),
             counters,
+            read_gate: Arc::default(),
             slow_query_log_times: Arc::default(),
             deletion_queue,
             short_merge_permits: Arc::new(Semaphore::new(core_count)),

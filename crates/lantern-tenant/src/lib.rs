@@ -60,6 +60,7 @@ mod query_counts;
 mod query_profiler;
 mod reachability;
 mod read;
+mod read_gate;
 mod reader;
 mod recent;
 mod record;

@@ -1,11 +1,12 @@
-//! Reports what a query has cost: to its sender with `explain`, and in the log if it was slow.
+//! Reports what a query has cost: to its sender with `explain`, in the log if it was slow,
+//! and to the [`read_gate`](crate::read_gate) that has admitted it.
 
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{Explanation, Query, QueryRequest, QueryResponse};
-use lantern_scheduler::{Profile, WorkContext};
+use lantern_scheduler::{Profile, TaskSize, WorkContext};
 
-use crate::{error::Result, scope::TenantScope};
+use crate::{error::Result, read_gate::ReadReservation, scope::TenantScope};
 
 /// Under overload every query is slow, and a line for each would add to the load.
 const MAX_LOG_LINES_PER_SECOND: usize = 10;
@@ -20,6 +21,7 @@ pub(crate) struct QueryProfiler {
     is_explained: bool,
     hides_rows: bool,
     outcome: &'static str,
+    read_reservation: Option<ReadReservation>,
 }
 
 fn convert_to_milliseconds(duration: Duration) -> f64 {
@@ -27,13 +29,19 @@ fn convert_to_milliseconds(duration: Duration) -> f64 {
 }
 
 impl QueryProfiler {
-    /// Call it just before spawning the task of `request`.
-    pub fn new(scope: &Arc<TenantScope>, request: &QueryRequest) -> Self {
+    /// Call it just before spawning the task of `request`. Fails with `overloaded` if the bucket has
+    /// no reads for it.
+    pub fn admit_query(
+        scope: &Arc<TenantScope>,
+        request: &QueryRequest,
+        size: TaskSize,
+    ) -> Result<Self> {
+        let read_reservation = scope.get_context().reserve_reads(scope.get_tenant_key(), size)?;
         let profile = Profile::new(scope.get_runtime().clone());
         let deadline = WorkContext::get_current().deadline;
         let arrival_time =
             deadline.and_then(|deadline| deadline.checked_sub(request.get_timeout()));
-        Self {
+        Ok(Self {
             scope: scope.clone(),
             arrival_time: arrival_time.unwrap_or(profile.get_creation_time()),
             profile,
@@ -41,7 +49,8 @@ impl QueryProfiler {
             is_explained: request.explain,
             hides_rows: request.filter.is_some(),
             outcome: "cancelled",
-        }
+            read_reservation,
+        })
     }
 
     pub fn profile_query(
@@ -91,6 +100,11 @@ impl QueryProfiler {
 
 impl Drop for QueryProfiler {
     fn drop(&mut self) {
+        if let Some(reservation) = self.read_reservation.take() {
+            let read_count = self.profile.get_counts().bucket_reads;
+            let is_answered = self.outcome == "answered";
+            self.scope.get_context().release_reads(reservation, read_count, is_answered);
+        }
         if self.get_elapsed_time() < self.scope.get_options().slow_query_threshold
             || !self.admit_log_line()
         {

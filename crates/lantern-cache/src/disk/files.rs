@@ -23,6 +23,18 @@ pub(super) fn erase_suffix(file: &File, object: &ObjectHandle, offset: u64) -> i
     file.write_all_at(&object.id.to_le_bytes(), object.size)
 }
 
+/// Replaces `range` of `file` with a hole.
+#[cfg(target_os = "linux")]
+pub(super) fn erase_range(file: &File, range: Range<u64>) -> io::Result<()> {
+    let flags = rustix::fs::FallocateFlags::KEEP_SIZE | rustix::fs::FallocateFlags::PUNCH_HOLE;
+    Ok(rustix::fs::fallocate(file, flags, range.start, range.end - range.start)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn erase_range(_: &File, _: Range<u64>) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 /// Returns the length of the prefix of `object` that an earlier process has written to `path`.
 pub(super) fn recover_prefix(
     path: &Path,

@@ -230,3 +230,64 @@ fn file_system_without_nonblocking_reads_is_read_only_on_a_blocking_thread() {
     assert_eq!(disk.read(&object, 0..5, false).unwrap_err().kind(), io::ErrorKind::WouldBlock);
     assert!(disk.read(&object, 0..5, true).unwrap().is_some());
 }
+
+/// Writes, truncates, removes and reads one object on separate threads.
+#[test]
+fn concurrent_eviction_causes_a_miss_and_no_error_or_wrong_byte() {
+    const ROUND_COUNT: usize = 1000;
+    let directory = TempDir::new().unwrap();
+    let disk = DiskTier::new(directory.path().into(), 1 << 30, |_| None);
+    let object = ObjectHandle::new("run", 8 * PAGE_SIZE).with_checksum_seed(Some(1));
+    let chunks = [Bytes::from(vec![1; object.size as usize])];
+    let is_finished = AtomicBool::new(false);
+    let check_read = || {
+        if let Some(bytes) = disk.read(&object, PAGE_SIZE..object.size, true).unwrap() {
+            assert!(bytes == chunks[0][PAGE_SIZE as usize..], "the read returned erased bytes");
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                check_read();
+            }
+        });
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                disk.truncate_object("run", PAGE_SIZE);
+                std::thread::yield_now();
+            }
+        });
+        let write_object = |round: usize| {
+            if round.is_multiple_of(8) {
+                disk.remove_object("run");
+            }
+            disk.write(&object, 0, &chunks, WriteSource::Download, Duration::ZERO)
+        };
+        let result = (0..ROUND_COUNT).try_for_each(write_object);
+        is_finished.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+    check_read();
+}
+
+/// The first read of a file stores its descriptor in `files`, after it has found its pages present.
+#[test]
+fn truncation_during_a_read_causes_a_miss_and_keeps_the_prefix() {
+    let directory = TempDir::new().unwrap();
+    let disk = DiskTier::new(directory.path().into(), 1 << 30, |_| None);
+    let object = ObjectHandle::new("run", 2 * PAGE_SIZE);
+    let chunks = [Bytes::from(vec![1; object.size as usize])];
+    disk.write(&object, 0, &chunks, WriteSource::Download, Duration::ZERO).unwrap();
+    let files = disk.files.read();
+    let result = std::thread::scope(|scope| {
+        let read = scope.spawn(|| disk.read(&object, PAGE_SIZE..object.size, true));
+        while !files[&object.id].file.is_referenced.load(Ordering::Relaxed) {
+            std::thread::yield_now();
+        }
+        disk.truncate_object("run", PAGE_SIZE);
+        drop(files);
+        read.join().unwrap()
+    });
+    assert!(result.unwrap().is_none(), "the read returned erased bytes");
+    assert!(disk.read(&object, 0..PAGE_SIZE, true).unwrap() == Some(chunks[0].slice(..16 << 10)));
+}

@@ -5,9 +5,11 @@
 //! chooses for all of them: it fills the sum of the caches with tenants in the order of their queries
 //! for each byte. journal/whole-tenants.md has the measurements.
 
+use std::cmp::Reverse;
+
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_FILL, MAX_PLANNED_FILL},
+    model::{ClusterModel, MAX_FILL, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel},
     tenant::TenantModel,
 };
 
@@ -25,6 +27,19 @@ impl TenantModel<'_> {
         let shards = self.shards.iter().map(|shard| shard.get_cache() * shard.holders.len() as f64);
         let reader_cache = self.readers.iter().map(|node| self.get_reader_demand(*node).cache);
         self.index_cache + self.payload_cache + shards.chain(reader_cache).sum::<f64>()
+    }
+
+    /// Returns the fraction of each node's cache that its roles take. It leaves the charges as they are.
+    fn list_fills(&self, nodes: &mut [NodeModel]) -> Vec<f64> {
+        let get_fill = |node: &NodeModel| node.get_fractions(node.used).cache;
+        self.charge_nodes(nodes, -1.0);
+        let other_fills = Vec::from_iter(nodes.iter().map(get_fill));
+        self.charge_nodes(nodes, 1.0);
+        nodes
+            .iter()
+            .zip(other_fills)
+            .map(|(node, other_fill)| get_fill(node) - other_fill)
+            .collect()
     }
 
     fn get_queries_per_byte(&self, cluster: &ClusterModel) -> f64 {
@@ -45,24 +60,39 @@ impl TenantModel<'_> {
     }
 }
 
-/// Sets the `uncached_rank` of the distributed `tenants` that do not fit.
-pub(super) fn rank_uncached_tenants(tenants: &mut [TenantModel], cluster: &ClusterModel) {
+/// Sets the `uncached_rank` of the distributed `tenants` that do not fit. The nodes of `cluster` must
+/// be charged for all of them.
+pub(super) fn rank_uncached_tenants(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
     let queried_tenants = tenants.iter_mut().filter(|tenant| tenant.load.has_queries);
     let mut tenants = Vec::from_iter(queried_tenants);
     // The bits of positive numbers have the same order as the numbers.
-    tenants
-        .sort_by_cached_key(|tenant| std::cmp::Reverse(tenant.get_cache_weight(cluster).to_bits()));
+    tenants.sort_by_cached_key(|tenant| Reverse(tenant.get_cache_weight(cluster).to_bits()));
+    let node_count = cluster.nodes.len() as f64;
+    let total_cache: f64 = tenants.iter().map(|tenant| tenant.sum_queried_cache()).sum();
     let mut used_cache = 0.0;
+    // By node, the fill of the distributed tenants that have got space.
+    let mut fills = vec![0.0; cluster.nodes.len()];
     for tenant in tenants {
-        let previous_rank = tenant.previous.uncached_rank;
-        let max_fill = if previous_rank.is_some() { MAX_PLANNED_FILL } else { MAX_FILL };
-        let cache = tenant.sum_queried_cache();
-        if !tenant.is_distributed() || used_cache + cache <= max_fill * cluster.nodes.len() as f64 {
+        let (previous_rank, cache) = (tenant.previous.uncached_rank, tenant.sum_queried_cache());
+        if tenant.is_distributed() {
+            let scale = if previous_rank.is_some() { MAX_PLANNED_FILL / MAX_FILL } else { 1.0 };
+            let max_cache = scale * MAX_FILL * node_count;
+            let own_fills = tenant.list_fills(&mut cluster.nodes);
+            // The rest of a cache is for uneven shares, and for what commits and checkpoints read.
+            let fits_nodes = (fills.iter().zip(&own_fills)).all(|(fill, own_fill)| {
+                *own_fill == 0.0 || fill + own_fill <= scale * MAX_MEAN_FILL
+            });
+            // While all tenants fit, moves relieve a single cache.
+            if total_cache <= max_cache || (used_cache + cache <= max_cache && fits_nodes) {
+                fills.iter_mut().zip(own_fills).for_each(|(fill, own_fill)| *fill += own_fill);
+            } else {
+                let rank = tenant.get_queries_per_byte(cluster).log2().max(i8::MIN.into());
+                let is_close = |previous: &i8| (rank - f64::from(*previous)).abs() <= 1.0;
+                tenant.uncached_rank = previous_rank.filter(is_close).or(Some(rank.round() as i8));
+            }
+        }
+        if tenant.uncached_rank.is_none() {
             used_cache += cache;
-        } else {
-            let rank = tenant.get_queries_per_byte(cluster).log2().max(i8::MIN.into());
-            let is_close = |previous: &i8| (rank - f64::from(*previous)).abs() <= 1.0;
-            tenant.uncached_rank = previous_rank.filter(is_close).or(Some(rank.round() as i8));
         }
         if tenant.uncached_rank.is_some() != previous_rank.is_some() {
             tenant.reasons.push(ChangeReason::CacheFull);

@@ -137,7 +137,7 @@ impl Planner {
         }
 
         roles::assign_roles(&mut tenants, &mut cluster);
-        cache_ranks::rank_uncached_tenants(&mut tenants, &cluster);
+        cache_ranks::rank_uncached_tenants(&mut tenants, &mut cluster);
         tenants.iter().for_each(|tenant| tenant.charge_successor(&mut cluster.nodes));
         moves::pace_returns(&mut tenants, &cluster.nodes);
         moves::plan_moves(&mut tenants, &mut cluster, &mut self.history);

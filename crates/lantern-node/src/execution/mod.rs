@@ -5,6 +5,7 @@ mod commit;
 mod conditions;
 mod departure;
 mod history;
+mod refused_queries;
 mod staleness;
 
 use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
@@ -22,7 +23,7 @@ use lantern_tenant::TenantError;
 use serde::Deserialize;
 
 pub(crate) use self::history::{get_erasure_scope, is_purge};
-use self::staleness::Staleness;
+use self::{refused_queries::RefusedQueries, staleness::Staleness};
 use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, classify_body},
@@ -42,6 +43,7 @@ pub(crate) struct Executor {
     admission: Arc<Admission>,
     ownership: Arc<Ownership>,
     dispatcher: Arc<QueryDispatcher>,
+    refused_queries: RefusedQueries,
 }
 
 impl Executor {
@@ -53,6 +55,7 @@ impl Executor {
         Arc::new(Self {
             oversized_change_lock: Default::default(),
             dispatcher: QueryDispatcher::new(context.clone()),
+            refused_queries: RefusedQueries::default(),
             context,
             admission,
             ownership,
@@ -172,7 +175,10 @@ impl Executor {
         match request.operation {
             TenantOperation::Commit => self.execute_commit(open, request).await,
             TenantOperation::Query | TenantOperation::HoldSnapshot => {
-                Box::pin(self.execute_query(open, request, arrival_time, staleness)).await
+                let query = self.execute_query(open, request, arrival_time, staleness);
+                let result = Box::pin(query).await;
+                self.refused_queries.record_result(open, request, &result, &self.context.runtime);
+                result
             }
             TenantOperation::SearchSnapshot { id } => {
                 open.tenant.search_snapshot(id, request.body.clone()).await

@@ -391,8 +391,9 @@ impl Ownership {
         self.routes.remove_value(&name);
         self.unavailable.remove_tenant(&name);
         let open_time = self.context.runtime.now();
+        let visits = self.released_visits.find_value(&name).unwrap_or_default();
         Acquisition::Opened(Arc::new(OpenTenant {
-            activity: Mutex::new(Activity::new(&tenant.get_statistics(), open_time)),
+            activity: Mutex::new(Activity::new(&tenant.get_statistics(), visits, open_time)),
             name,
             tenant,
             open_time,

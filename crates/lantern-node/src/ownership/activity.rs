@@ -27,11 +27,47 @@ pub(crate) const QUERY_RETENTION: Duration = Duration::from_secs(300);
 /// A tenant's queries have paused if none has come for as long as they had lasted, plus this time.
 const MIN_QUERY_PAUSE: Duration = Duration::from_secs(2);
 
+/// A tenant is queried steadily from its third visit within about [`QUERY_RETENTION`].
+const MIN_STEADY_VISIT_COUNT: f64 = 2.25;
+
+/// Counts the queries of a tenant that are at least [`MIN_QUERY_PAUSE`] apart, so that a burst is one
+/// visit. A node remembers it after a release, since a tenant may be released before each next query.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct VisitCounter {
+    /// It decays with [`QUERY_RETENTION`], from `time`.
+    count: f64,
+    time: Duration,
+}
+
+impl VisitCounter {
+    fn count_visits(self, now: Duration) -> f64 {
+        self.count * (-now.saturating_sub(self.time).div_duration_f64(QUERY_RETENTION)).exp()
+    }
+
+    fn record_query(&mut self, now: Duration) {
+        if self.is_empty() || now >= self.time + MIN_QUERY_PAUSE {
+            *self = Self { count: self.count_visits(now) + 1.0, time: now };
+        }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.count == 0.0
+    }
+
+    pub fn is_steady(self, now: Duration) -> bool {
+        self.count_visits(now) >= MIN_STEADY_VISIT_COUNT
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Activity {
     /// Whether it is queried often enough to be worth caching.
     pub has_queries: bool,
-    pub recent_query_count: f64,
+    recent_query_count: f64,
+    pub visits: VisitCounter,
+    /// What to add to the queries that have started since the latest sample, so that a refused query
+    /// counts once, however often it is sent. It is `None` until the first refusal.
+    pub refusal_balance: Option<i64>,
     /// When the latest query ended.
     pub last_query_time: Option<Duration>,
     /// The time of the first sample with a query.
@@ -55,8 +91,9 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
-    pub fn new(statistics: &TenantStatistics, now: Duration) -> Self {
+    pub fn new(statistics: &TenantStatistics, visits: VisitCounter, now: Duration) -> Self {
         Self {
+            visits,
             load: BASE_LOAD,
             start_time: now,
             sample_time: now,
@@ -117,9 +154,12 @@ impl Activity {
         self.acknowledged_commit_rate = take(&mut self.acknowledged_commit_count) as f64 / seconds;
         self.answered_query_rate = take(&mut self.answered_query_count) as f64 / seconds;
         self.recent_query_count *= (-seconds / QUERY_RETENTION.as_secs_f64()).exp();
-        self.recent_query_count += (totals[2] - self.totals[2]) as f64;
-        if query_rate > 0.0 {
+        let refusal_balance = self.refusal_balance.as_mut().map_or(0, take);
+        let query_count = (totals[2] - self.totals[2]).saturating_add_signed(refusal_balance);
+        self.recent_query_count += query_count as f64;
+        if query_count > 0 {
             self.first_query_time.get_or_insert(now);
+            self.visits.record_query(now);
             let min_query_count =
                 (statistics.run_bytes as f64 / BYTES_PER_QUERY).max(MIN_QUERY_COUNT);
             self.has_queries |= self.recent_query_count > min_query_count;

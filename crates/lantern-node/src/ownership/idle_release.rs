@@ -31,10 +31,6 @@ const MAX_TIMED_RELEASES_PER_SAMPLE: usize = 100;
 /// A node that is over its limit by thousands, as after a takeover, needs some seconds to return to it.
 const MAX_EARLY_RELEASES_PER_SAMPLE: usize = 1000;
 
-/// A tenant with this many queries in about the last five minutes is released after all others. Its
-/// release would also expose its cached runs to eviction, so single visits must not displace it.
-const MIN_STEADY_QUERY_COUNT: f64 = 4.0;
-
 /// Within the memory limit, tenants that cannot be released leave this many slots for the others.
 const MIN_WAKE_SLOT_COUNT: usize = 1000;
 
@@ -108,6 +104,10 @@ impl Ownership {
                     && ownership.run_release(&open, open.tenant.release_idle()).await
                 {
                     ownership.context.counters.idle_releases.increment();
+                    let visits = open.activity.lock().visits;
+                    if !visits.is_empty() {
+                        ownership.released_visits.insert_value(&open.name, visits);
+                    }
                 }
             });
         }
@@ -137,10 +137,14 @@ impl Ownership {
         };
         let mut retained_count = tenants.iter().filter(is_in_continuous_use).count();
         tenants.retain(|open| open.get_idle_time(now) >= min_idle_time);
-        tenants.sort_by_cached_key(|open| {
-            let is_steady = open.activity.lock().recent_query_count >= MIN_STEADY_QUERY_COUNT;
-            (is_steady, open.use_tracker.get_state())
-        });
+        let is_steady = |open: &OpenTenant| open.activity.lock().visits.is_steady(now);
+        tenants.sort_by_cached_key(|open| (is_steady(open), open.use_tracker.get_state()));
+        // Steadily queried tenants keep up to half of the slots, even if visits need all of them. Each
+        // of their queries would otherwise wait for an opening, and their runs would be evicted.
+        let last_tenants = tenants.iter().rev().take(limits.get_target_count() / 2);
+        let steady_count = last_tenants.filter(|open| is_steady(open)).count();
+        tenants.truncate(tenants.len() - steady_count);
+        retained_count += steady_count;
         let (mut selected_tenants, mut feed_tenants, mut cursor_tenants) =
             (Vec::new(), Vec::new(), Vec::new());
         for open in tenants {

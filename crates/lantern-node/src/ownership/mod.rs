@@ -69,6 +69,8 @@ pub(crate) struct Ownership {
     opening_gate: OpeningGate,
     /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
     routes: BoundedMap<Route>,
+    /// The visits of the tenants that this node has released for being idle.
+    released_visits: BoundedMap<activity::VisitCounter>,
     unavailable: UnavailableTenants,
     /// The start of the last search for the objects of each name, if it has found none.
     unused_names: BoundedMap<Duration>,
@@ -97,6 +99,7 @@ impl Ownership {
             admission,
             table: TenantTable::default(),
             routes: BoundedMap::default(),
+            released_visits: BoundedMap::default(),
             unavailable: UnavailableTenants::default(),
             unused_names: BoundedMap::default(),
             is_unrestored_database: AtomicBool::new(false),

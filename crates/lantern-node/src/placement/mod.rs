@@ -3,9 +3,10 @@
 //! Every node measures its load (`load_meter`). One of them collects all loads, computes the plan
 //! and sends it to the others (`planning`). Owners then hand tenants over (`moves`, `drain`), and
 //! every node follows the `checkpoints` and `merge_outputs` of the tenants for which it has a role,
-//! derives its `cache_contents` from them, downloads those (`warming`) and drops all others (`purging`).
+//! derives its `cache_contents` from them, downloads those that fit (`cache_selection`, `warming`) and drops all others (`purging`).
 
 mod cache_contents;
+mod cache_selection;
 mod checkpoints;
 mod drain;
 mod drain_targets;
@@ -70,6 +71,8 @@ struct WarmingStatus {
     queried_cold_bytes: u64,
     /// What queries read, but the cache has no space for.
     excess_bytes: u64,
+    /// How much larger the cache would have to be for all tenants that are queried steadily.
+    shortage_bytes: u64,
     /// The checksums of the announced checkpoints that the pass has covered.
     announcements: BTreeSet<u64>,
     pending_tenants: BTreeSet<TenantName>,
@@ -137,6 +140,11 @@ impl Placement {
     /// Returns the bytes that queries read on this node, and that do not fit its cache.
     pub fn get_excess_bytes(&self) -> u64 {
         self.warming_status.borrow().excess_bytes
+    }
+
+    /// Returns by how many bytes its cache is too small for the tenants that are queried steadily.
+    pub fn get_shortage_bytes(&self) -> u64 {
+        self.warming_status.borrow().shortage_bytes
     }
 
     /// Returns the bytes that remain to be downloaded for this node's roles.

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::cache_contents::{CacheUse, Extent};
+use super::cache_contents::{Extent, TenantPart};
 
 /// A reader downloads the index of a large merge in less time.
 const RETENTION_TIME: Duration = Duration::from_secs(30);
@@ -31,28 +31,26 @@ impl ReleasedExtents {
         is_cached: impl Fn(&Extent) -> bool,
     ) -> impl Iterator<Item = &Extent> {
         let get_key = |extent: &Extent| (extent.object.get_id(), extent.range.start);
-        let get_length = |extent: &Extent| extent.range.end - extent.range.start;
         let needed_keys = BTreeSet::from_iter(needed_extents.iter().map(get_key));
         let is_released = |extent: &Extent| !needed_keys.contains(&get_key(extent));
         let new_extents = self.queried_extents.drain(..).filter(is_released);
         self.released_extents.extend(new_extents.map(|extent| (extent, now + RETENTION_TIME)));
-        let is_queried =
-            |extent: &&Extent| extent.cache_use.is_queried() && extent.missing_bytes == 0;
+        let is_queried = |extent: &&Extent| extent.is_queried && extent.missing_bytes == 0;
         self.queried_extents.extend(needed_extents.iter().filter(is_queried).cloned());
 
         let cached_bytes: u64 = (needed_extents.iter())
-            .map(|extent| get_length(extent).saturating_sub(extent.missing_bytes))
+            .map(|extent| extent.get_length().saturating_sub(extent.missing_bytes))
             .sum();
         let mut free_bytes = max_bytes.saturating_sub(cached_bytes);
         self.released_extents.sort_by_key(|(extent, expiry)| {
-            (extent.cache_use < CacheUse::SharedPayload, std::cmp::Reverse(*expiry))
+            (extent.part < TenantPart::Payload, std::cmp::Reverse(*expiry))
         });
         self.released_extents.retain(|(extent, expiry)| {
             let is_kept = now < *expiry
-                && get_length(extent) <= free_bytes
+                && extent.get_length() <= free_bytes
                 && is_released(extent)
                 && is_cached(extent);
-            free_bytes -= if is_kept { get_length(extent) } else { 0 };
+            free_bytes -= if is_kept { extent.get_length() } else { 0 };
             is_kept
         });
         self.released_extents.iter().map(|(extent, _)| extent)
@@ -61,33 +59,30 @@ impl ReleasedExtents {
 
 #[cfg(test)]
 mod tests {
-    use lantern_api::TenantName;
-    use lantern_cache::ObjectHandle;
-
-    use super::{CacheUse::*, *};
-
-    fn create_extent((key, cache_use, missing_bytes): (&str, CacheUse, u64)) -> Extent {
-        let (tenant, object) = (TenantName::new("lab").unwrap(), ObjectHandle::new(key, 10));
-        Extent { tenant, object, range: 0..10, cache_use, weight: 1.0, missing_bytes }
-    }
+    use super::*;
+    use crate::placement::{
+        cache_contents::{CachePriority::*, TenantPart::*},
+        cache_selection::tests::create_extent,
+    };
 
     #[test]
     fn released_index_yields_its_space_before_released_payload_and_both_expire() {
         let mut released_extents = ReleasedExtents::default();
-        let mut list_keys = |needed_extents: &[_], seconds| {
-            let needed_extents = Vec::from_iter(needed_extents.iter().copied().map(create_extent));
+        let mut list_keys = |needed_extents: &[Extent], seconds| {
             let now = Duration::from_secs(seconds);
-            let extents = released_extents.select_extents(&needed_extents, 25, now, |_| true);
+            let extents = released_extents.select_extents(needed_extents, 25, now, |_| true);
             Vec::from_iter(extents.map(|extent| extent.object.get_key().to_owned()))
         };
         let old_extents = [
-            ("index", QueriedIndex, 0),
-            ("payload", SharedPayload, 0),
-            ("standby", StandbyIndex, 0),
+            Extent { missing_bytes: 0, ..create_extent("index", Queried, Index, 10) },
+            Extent { missing_bytes: 0, ..create_extent("payload", Queried, Payload, 10) },
+            Extent { missing_bytes: 0, ..create_extent("standby", Standby, Index, 10) },
         ];
+        let mut new_extents = [create_extent("new", Queried, Index, 10)];
         assert!(list_keys(&old_extents, 0).is_empty());
-        assert_eq!(list_keys(&[("new", QueriedIndex, 10)], 1), ["payload", "index"]);
-        assert_eq!(list_keys(&[("new", QueriedIndex, 0)], 2), ["payload"]);
-        assert!(list_keys(&[("new", QueriedIndex, 0)], 31).is_empty());
+        assert_eq!(list_keys(&new_extents, 1), ["payload", "index"]);
+        new_extents[0].missing_bytes = 0;
+        assert_eq!(list_keys(&new_extents, 2), ["payload"]);
+        assert!(list_keys(&new_extents, 31).is_empty());
     }
 }

@@ -2,8 +2,9 @@
 
 mod absent_hosts;
 mod homes;
-mod known_issues_neighbours;
+mod neighbours;
 mod shards;
+mod shortage;
 mod standbys;
 mod visits;
 

@@ -116,9 +116,10 @@ impl TenantReader {
         self.scope.get_word_paths().record_request(&request, is_declared);
         let size = classify_query(&request);
         self.scope.admit_task(Class::Query, size)?;
-        let query = QueryProfiler::new(&self.scope, &request).profile_query(async move {
-            replica.execute_query(&replica.prepare_query_view().await?, &request).await
-        });
+        let query =
+            QueryProfiler::admit_query(&self.scope, &request, size)?.profile_query(async move {
+                replica.execute_query(&replica.prepare_query_view().await?, &request).await
+            });
         let query = async move {
             let response = query.await?;
             let has_cursor = response.results.iter().any(|result| result.next_cursor.is_some());

@@ -66,6 +66,7 @@ impl Tenant {
         self.engine.maintenance.request_indexes(&request);
         let size = classify_query(&request);
         self.admit_task(Class::Query, size)?;
+        let profiler = QueryProfiler::admit_query(&self.engine.scope, &request, size)?;
         let (timeout, now) = (request.get_timeout(), self.engine.scope.get_runtime().now());
         let remaining_time = WorkContext::get_current()
             .deadline
@@ -73,7 +74,6 @@ impl Tenant {
         let needs_barrier =
             request.min_position.or(request.at_position).is_none() && !request.allow_stale;
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
-        let profiler = QueryProfiler::new(&self.engine.scope, &request);
         let query =
             profiler.profile_query(self.engine.reads.start_query(request, barrier, hold_id));
         let query = async move { encode(query.await?) };

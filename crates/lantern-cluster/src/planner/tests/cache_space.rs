@@ -165,3 +165,21 @@ fn distributed_tenants_are_cached_by_their_queries_for_each_byte_and_noise_chang
     let ranks = list_ranks(&cluster);
     assert!(ranks[1].is_some() && ranks[2].is_none(), "{ranks:?}");
 }
+
+/// The three caches together have space for both tenants, but that of their owner has not.
+#[test]
+fn distributed_tenant_is_cached_only_if_each_of_its_hosts_has_space() {
+    let mut cluster = ModelCluster::new(0.01);
+    cluster.nodes.retain(|id, _| id.0 < 3);
+    cluster.tenants.truncate(20);
+    for (index, (load, owner)) in cluster.tenants.iter_mut().enumerate() {
+        let byte_count = CACHE_BYTES / if index < 2 { 2 } else { 12 };
+        (load.index_bytes, load.payload_bytes) = (byte_count, byte_count);
+        load.query_rate = if index < 2 { 1000.0 } else { 1.0 };
+        load.is_movable = false;
+        *owner = HostId(0);
+    }
+    cluster.run_rounds(10);
+    let is_cached = |index: &usize| cluster.get_assignment(*index).uncached_rank.is_none();
+    assert_eq!((0..2).filter(is_cached).count(), 1);
+}

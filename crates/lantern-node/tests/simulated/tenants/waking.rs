@@ -137,3 +137,31 @@ async fn single_visits_do_not_displace_a_steadily_queried_tenant() {
     }
     assert_eq!(cluster.call_operation(0, "tenant0", Describe).await.body["epoch"], 2);
 }
+
+/// Visits keep every other tenant open for about 4 s, and the steady ones are queried every 10 s.
+#[lantern_virtual_time::test]
+async fn tenant_that_is_released_before_each_next_query_stays_open_from_its_third_one() {
+    const STEADY_COUNT: u64 = 5;
+    let cluster = start_with_idle_tenants(300).await;
+    let measure_query = async |index| {
+        let query = json!({"min_position": 0, "queries": [{"type": "get", "ids": ["first"]}]});
+        let start_time = cluster.runtime.now();
+        let reply = cluster.send_request(0, &format_name(index), Query, &query).await.unwrap();
+        assert_eq!(reply.status, 200);
+        cluster.runtime.now() - start_time
+    };
+    let visit_tenant = async |index| {
+        tokio::time::sleep(Duration::from_millis(index * 300)).await;
+        for _ in 0..5 {
+            measure_query(index).await;
+        }
+    };
+    let query_steadily = async |index| {
+        sleep_seconds(2 * index).await;
+        measure_query(index % STEADY_COUNT).await
+    };
+    let visits = join_all((STEADY_COUNT..300).map(visit_tenant));
+    let (latencies, _) = tokio::join!(biased; join_all((0..40).map(query_steadily)), visits);
+    let latencies = &latencies[4 * STEADY_COUNT as usize..];
+    assert!(latencies.iter().all(Duration::is_zero), "{latencies:?}");
+}

@@ -1,5 +1,4 @@
-//! Small tenants with many queries beside a large one with few. The test is expected to fail, after a
-//! control in which the large tenant fits the caches has passed.
+//! Small tenants with many queries beside a large one with few.
 
 use std::time::Duration;
 
@@ -106,12 +105,7 @@ async fn count_neighbour_refusals(large_run_count: usize) -> usize {
 
 /// The neighbours fill two thirds of one cache. With their rows cached, the bucket would get 5 reads a second.
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: the bucket's read limit refused")]
 async fn tenant_that_exceeds_all_caches_evicts_no_rows_of_busier_neighbours() {
     assert_eq!(count_neighbour_refusals(8).await, 0);
-    let refusal_count = count_neighbour_refusals(60).await;
-    assert!(
-        refusal_count == 0,
-        "known issue: the bucket's read limit refused {refusal_count} queries of the neighbours"
-    );
+    assert_eq!(count_neighbour_refusals(60).await, 0);
 }
