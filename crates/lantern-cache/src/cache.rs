@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
-    disk::{DiskTier, FreeBytesReader, WriteSource, read_free_bytes},
+    disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
     disk_queue::{DiskQueue, OPERATION_TIMEOUT, ThreadUse},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
