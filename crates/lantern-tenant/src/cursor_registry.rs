@@ -21,7 +21,7 @@ pub(crate) trait EvictableCursors: Send + Sync {
     /// Returns whether the cursors of all tenants exceed `max_cursor_memory_bytes` in total.
     fn is_node_limit_exceeded(&self) -> bool;
 
-    /// Returns the least recently used view with the time of that use, and the memory of all views.
+    /// Returns the view to evict first with the time of its last use, and the memory of all views.
     fn find_eviction_candidate(&self) -> Option<(ViewKey, Duration, u64)>;
 
     fn evict_view(&self, key: ViewKey);

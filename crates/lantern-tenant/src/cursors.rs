@@ -2,21 +2,26 @@
 //!
 //! A cursor and a page of a search give the same result on any runs of their position. So a position
 //! keeps only its newest view, and no new query extends the life of runs that a `compact` has replaced.
+//!
+//! A snapshot ends before its retention only if the node is short of memory: its ledger is full, or
+//! the cursors of all its tenants exceed their limit.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod snapshots;
+
+use std::{sync::Arc, time::Duration};
 
 use lantern_api::Position;
 use lantern_runtime::Runtime;
-use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
-use lantern_snapshot::{MemoryUsage, MergeOutput};
+use lantern_scheduler::{MemoryUse, Reservation};
+use lantern_snapshot::MergeOutput;
 use parking_lot::Mutex;
 
+use self::snapshots::{CursorSnapshot, CursorSnapshots};
 use crate::{
-    TenantOptions,
     cursor_registry::{EvictableCursors, ViewKey},
     error::Result,
     job::Job,
-    memory::{estimate_row_overhead, open_reservation},
+    memory::open_reservation,
     scope::TenantScope,
     view::View,
 };
@@ -24,96 +29,30 @@ use crate::{
 /// How often cursors are checked for expiry while there are any.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
-#[derive(Clone)]
-struct CursorSnapshot {
-    view: View,
-    last_use_time: Duration,
-    usage: MemoryUsage,
-    /// Snapshots taken after the same checkpoint share their memtable's rows.
-    checkpoint_position: Position,
-}
-
-/// Once the cursors of the other tenants have this multiple of a tenant's limit, its further cursors
-/// evict the largest and idlest of the node.
+/// The limit on the cursors of all tenants of a node, as a multiple of `max_cursor_memory_bytes`.
 const NODE_LIMIT_FACTOR: u64 = 8;
 
-struct CursorSnapshots {
-    snapshots: BTreeMap<ViewKey, CursorSnapshot>,
-    ledger: MemoryLedger,
+struct CursorState {
+    snapshots: CursorSnapshots,
     reservation: Reservation,
 }
 
-impl CursorSnapshots {
-    /// Returns the key and the time of the least recent use.
-    fn find_oldest(&self) -> Option<(ViewKey, Duration)> {
-        let uses = self.snapshots.iter().map(|(key, entry)| (*key, entry.last_use_time));
-        uses.min_by_key(|(_, last_use_time)| *last_use_time)
-    }
-
-    /// Returns the memory of the most recently used snapshot, which evicting the others does not free.
-    fn find_newest_bytes(&self) -> u64 {
-        let newest = self.snapshots.values().max_by_key(|snapshot| snapshot.last_use_time);
-        newest.map_or(0, |snapshot| snapshot.usage.memtable_bytes + snapshot.usage.mark_bytes)
-    }
-
-    /// Removes the snapshots that are past their retention, and the least recently used ones while
-    /// a limit is exceeded. Returns them, to be dropped outside the lock.
-    fn remove_expired(&mut self, now: Duration, options: &TenantOptions) -> Vec<View> {
-        let mut removed_views = Vec::new();
-        loop {
-            self.update_charge();
-            let Some((key, last_use_time)) = self.find_oldest() else { return removed_views };
-            // Only the registry evicts a tenant's last cursor.
-            // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
-            let max_bytes = options.max_cursor_memory_bytes;
-            let exceeds_memory =
-                self.snapshots.len() > 1 && self.sum_bytes(max_bytes / 5 * 2) > max_bytes;
-            if now.saturating_sub(last_use_time) <= options.cursor_retention
-                && self.snapshots.len() <= options.max_cursor_snapshot_count
-                && !exceeds_memory
-            {
-                return removed_views;
-            }
-            removed_views.extend(self.snapshots.remove(&key).map(|snapshot| snapshot.view));
-        }
-    }
-
-    /// A tenant's newest cursor does not count, nor do those that add little to it.
-    fn exceeds_node_limit(&self, options: &TenantOptions) -> bool {
-        let (own_bytes, max_bytes) =
-            (self.reservation.get_bytes(), options.max_cursor_memory_bytes);
-        let other_bytes = self.ledger.get_bytes(MemoryUse::Cursor).saturating_sub(own_bytes);
-        other_bytes >= max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
-            && own_bytes > self.find_newest_bytes() + max_bytes / 64
-    }
-
+impl CursorState {
     fn update_charge(&mut self) {
-        self.reservation.set_bytes(self.sum_bytes(u64::MAX));
-    }
-
-    /// Returns the memory of the snapshots, with at most `max_memtable_bytes` for each memtable.
-    fn sum_bytes(&self, max_memtable_bytes: u64) -> u64 {
-        let snapshots: Vec<&CursorSnapshot> = self.snapshots.values().collect();
-        let groups =
-            snapshots.chunk_by(|left, right| left.checkpoint_position == right.checkpoint_position);
-        let memtable_bytes = groups
-            .filter_map(|group| group.iter().map(|snapshot| snapshot.usage.memtable_bytes).max());
-        let mark_bytes = snapshots.iter().map(|snapshot| snapshot.usage.mark_bytes);
-        memtable_bytes.map(|bytes| bytes.min(max_memtable_bytes)).chain(mark_bytes).sum()
+        self.reservation.set_bytes(self.snapshots.sum_bytes(u64::MAX));
     }
 }
 
 pub(crate) struct Cursors {
     scope: Arc<TenantScope>,
     expiry_job: Job,
-    state: Mutex<CursorSnapshots>,
+    state: Mutex<CursorState>,
 }
 
 impl Cursors {
     pub fn new(scope: Arc<TenantScope>) -> Arc<Self> {
-        let ledger = scope.get_context().ledger.clone();
-        let reservation = open_reservation(&ledger, MemoryUse::Cursor);
-        let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), ledger, reservation });
+        let reservation = open_reservation(&scope.get_context().ledger, MemoryUse::Cursor);
+        let state = Mutex::new(CursorState { snapshots: CursorSnapshots::default(), reservation });
         let expiry_job = Job::new("CursorExpiry", &scope);
         let cursors = Arc::new(Self { expiry_job, scope: scope.clone(), state });
         scope.get_context().cursors.add_tenant(Arc::downgrade(&cursors));
@@ -121,7 +60,7 @@ impl Cursors {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.state.lock().snapshots.is_empty()
+        self.state.lock().snapshots.by_key.is_empty()
     }
 
     /// Returns each view with the time of its last use.
@@ -129,6 +68,7 @@ impl Cursors {
         let state = self.state.lock();
         state
             .snapshots
+            .by_key
             .values()
             .map(|snapshot| (snapshot.view.clone(), snapshot.last_use_time))
             .collect()
@@ -147,41 +87,47 @@ impl Cursors {
         checkpoint_position: Position,
     ) -> View {
         let now = self.scope.get_runtime().now();
-        let mut usage = view.snapshot.get_memory_usage();
-        usage.memtable_bytes += estimate_row_overhead(&view.snapshot);
         let key = (view.get_position(), variant);
-        let mut snapshot = CursorSnapshot { view, last_use_time: now, usage, checkpoint_position };
-        let view = {
-            let mut state = self.state.lock();
-            let kept = state.snapshots.entry(key).or_insert_with(|| snapshot.clone());
-            if snapshot.view.revision > kept.view.revision {
-                // The replaced view is freed outside the lock.
-                std::mem::swap(kept, &mut snapshot);
-            }
+        let mut snapshot = CursorSnapshot::new(view, checkpoint_position, now);
+        let mut state = self.state.lock();
+        // The older view is freed outside the lock.
+        let mut other = state.snapshots.remove_snapshot(key);
+        if let Some(kept) =
+            other.as_mut().filter(|kept| kept.view.revision >= snapshot.view.revision)
+        {
             kept.last_use_time = now;
-            kept.view.clone()
-        };
+            std::mem::swap(kept, &mut snapshot);
+        }
+        let view = snapshot.view.clone();
+        state.snapshots.insert_snapshot(key, snapshot);
+        drop(state);
         self.remove_expired_views();
         self.expiry_job.start_or_repeat(self, Self::run_expiry);
         view
     }
 
     pub fn has_position(&self, position: Position) -> bool {
-        self.state.lock().snapshots.range((position, 0)..=(position, u64::MAX)).next().is_some()
+        self.state
+            .lock()
+            .snapshots
+            .by_key
+            .range((position, 0)..=(position, u64::MAX))
+            .next()
+            .is_some()
     }
 
     pub fn find_view(&self, key: ViewKey) -> Option<View> {
-        self.state.lock().snapshots.get(&key).map(|snapshot| snapshot.view.clone())
+        self.state.lock().snapshots.by_key.get(&key).map(|snapshot| snapshot.view.clone())
     }
 
     /// Installs `merge` in each view that has its inputs. Calls must not overlap.
     pub async fn install_merge(&self, merge: &MergeOutput) -> Result<()> {
-        let keys = Vec::from_iter(self.state.lock().snapshots.keys().copied());
+        let keys = Vec::from_iter(self.state.lock().snapshots.by_key.keys().copied());
         for key in keys {
             let Some(view) = self.find_view(key) else { continue };
             let Some(merge) = view.snapshot.adopt_merge(merge).await? else { continue };
             let view = view.replace_parts(self.scope.get_objects(), &[merge])?;
-            if let Some(kept) = self.state.lock().snapshots.get_mut(&key)
+            if let Some(kept) = self.state.lock().snapshots.by_key.get_mut(&key)
                 && view.revision > kept.view.revision
             {
                 kept.view = view;
@@ -193,18 +139,40 @@ impl Cursors {
     /// Returns the view at `position`, and restarts its retention period unless [`View::is_past`] holds.
     pub fn renew_view(&self, position: Position) -> Option<View> {
         let mut state = self.state.lock();
-        let snapshot = state.snapshots.get_mut(&(position, 0))?;
-        if !snapshot.view.is_past() {
+        let mut snapshot = state.snapshots.remove_snapshot((position, 0))?;
+        let view = snapshot.view.clone();
+        if !view.is_past() {
             snapshot.last_use_time = self.scope.get_runtime().now();
         }
-        Some(snapshot.view.clone())
+        state.snapshots.insert_snapshot((position, 0), snapshot);
+        Some(view)
     }
 
     fn remove_expired_views(&self) {
         let now = self.scope.get_runtime().now();
-        let _removed_views = self.state.lock().remove_expired(now, self.scope.get_options());
-        let exceeds_node_limit = || self.state.lock().exceeds_node_limit(self.scope.get_options());
-        while exceeds_node_limit() && self.scope.get_context().cursors.evict_snapshot().is_some() {}
+        let mut state = self.state.lock();
+        let _removed_snapshots = state
+            .snapshots
+            .remove_unused(now.saturating_sub(self.scope.get_options().cursor_retention));
+        state.update_charge();
+        drop(state);
+        while self.needs_eviction() && self.scope.get_context().cursors.evict_snapshot().is_some() {
+        }
+    }
+
+    /// Returns whether this tenant's cursors keep those of the node above their limit. Its newest
+    /// cursor does not count, nor do those that add little to it.
+    fn needs_eviction(&self) -> bool {
+        let max_bytes = self.scope.get_options().max_cursor_memory_bytes;
+        let node_limit = max_bytes.saturating_mul(NODE_LIMIT_FACTOR);
+        let state = self.state.lock();
+        let own_bytes = state.reservation.get_bytes();
+        let other_bytes =
+            self.scope.get_context().ledger.get_bytes(MemoryUse::Cursor).saturating_sub(own_bytes);
+        let newest_bytes = state.snapshots.find_newest().map_or(0, CursorSnapshot::get_bytes);
+        // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
+        other_bytes + state.snapshots.sum_bytes(node_limit / 5 * 2) > node_limit
+            && own_bytes > newest_bytes + max_bytes / 64
     }
 
     async fn run_expiry(self: Arc<Self>) -> Result<()> {
@@ -228,13 +196,13 @@ impl EvictableCursors for Cursors {
 
     fn find_eviction_candidate(&self) -> Option<(ViewKey, Duration, u64)> {
         let state = self.state.lock();
-        let (key, last_use_time) = state.find_oldest()?;
-        Some((key, last_use_time, state.reservation.get_bytes()))
+        let (key, snapshot) = state.snapshots.find_eviction_candidate(self.get_runtime().now())?;
+        Some((key, snapshot.last_use_time, state.reservation.get_bytes()))
     }
 
     fn evict_view(&self, key: ViewKey) {
         let mut state = self.state.lock();
-        self.scope.drop_in_background(state.snapshots.remove(&key));
+        self.scope.drop_in_background(state.snapshots.remove_snapshot(key));
         state.update_charge();
     }
 }

@@ -5,6 +5,9 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
+/// The reply to `compact` has this many cursors at most: those that expire last.
+const MAX_LISTED_CURSOR_COUNT: usize = 1024;
+
 use lantern_api::{ApiError, DataHolder, ErrorCode, Position, TenantUsage};
 use lantern_log::TenantLog;
 use lantern_scheduler::{Class, MemoryUse, Reservation};
@@ -215,7 +218,11 @@ impl Engine {
             }
         }
         let create_holder = |(position, expires_at)| DataHolder::Cursor { position, expires_at };
-        holders.extend(expiry_times.into_iter().map(create_holder));
+        let mut cursors = Vec::from_iter(expiry_times);
+        cursors.sort_by_key(|(_, expires_at)| std::cmp::Reverse(*expires_at));
+        cursors.truncate(MAX_LISTED_CURSOR_COUNT);
+        cursors.sort_unstable();
+        holders.extend(cursors.into_iter().map(create_holder));
         let history = self.checkpointer.get_history().filter(|history| history.has_past());
         let retention_seconds = current_view.snapshot.get_schema().get_retention_ms() / 1000;
         holders.extend(history.map(|_| DataHolder::History { retention_seconds }));

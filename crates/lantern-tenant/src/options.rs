@@ -55,11 +55,9 @@ pub struct TenantOptions {
     pub slow_query_threshold: Duration,
     /// How long the snapshot of a cursor is kept after its last use.
     pub cursor_retention: Duration,
-    /// The memory of one tenant's cursors beyond which the least recently used expire early. A
-    /// full ledger evicts cursors until those of all tenants together have this much.
+    /// A full ledger evicts cursors until those of all tenants together have this much memory.
+    /// Otherwise they may have eight times as much.
     pub max_cursor_memory_bytes: u64,
-    /// The number of positions that one tenant keeps for cursors.
-    pub max_cursor_snapshot_count: usize,
     /// The number of snapshots that one tenant may pin. Each enlarges the manifest.
     pub max_pin_count: usize,
     /// Unreferenced objects are gathered for this long and deleted in one request.
@@ -91,7 +89,6 @@ impl Default for TenantOptions {
             slow_query_threshold: Duration::from_secs(1),
             cursor_retention: Duration::from_secs(600),
             max_cursor_memory_bytes: 512 << 20,
-            max_cursor_snapshot_count: 1024,
             max_pin_count: 32,
             deletion_interval: Duration::from_secs(5),
             orphan_collection_delay: Duration::from_secs(120),

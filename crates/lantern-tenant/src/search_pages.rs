@@ -10,7 +10,6 @@ use twox_hash::XxHash3_64;
 use crate::{cursors::Cursors, scope::TenantScope, view::View};
 
 pub(crate) struct SearchPages {
-    /// Separate from the views of cursors, which frequent searches would otherwise evict.
     pub views: Arc<Cursors>,
 }
 

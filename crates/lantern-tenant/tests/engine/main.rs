@@ -8,6 +8,7 @@ mod bulk_patches;
 mod cases;
 mod code_layouts;
 mod corruption;
+mod cursor_eviction;
 mod explain;
 mod f16_vectors;
 mod field_updates;

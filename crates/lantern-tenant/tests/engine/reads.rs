@@ -112,7 +112,8 @@ async fn position_of_a_deleted_tenant_is_stale_for_its_successor() {
 
 #[lantern_virtual_time::test]
 async fn cursors_beyond_the_memory_limit_expire_oldest_first() {
-    let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
+    // The limit of the node is eight times this option.
+    let options = TenantOptions { max_cursor_memory_bytes: 150_000 / 8, ..Default::default() };
     let owner = Owner::create_with(options).await;
     let mut cursors = Vec::new();
     for revision in 0..10 {
@@ -177,7 +178,7 @@ async fn cursors_on_one_memtable_stay_valid_above_the_limit_of_the_node() {
 
 #[lantern_virtual_time::test]
 async fn cursors_on_two_memtables_above_the_memory_limit_stay_valid() {
-    let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
+    let options = TenantOptions { max_cursor_memory_bytes: 150_000 / 8, ..Default::default() };
     let owner = Owner::create_with(options).await;
     let mut cursors = Vec::new();
     for revision in 0..4 {
