@@ -64,6 +64,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [What of history stands above the engine](tenant-layers.md)
 - [The CPU time of applies, analysis and builds](cpu-time-after-a-commit.md)
 - [The CPU time of a query's reads from the caches](cache-read-cpu.md)
+- [A schema keeps its new fields from write version 6](tagged-schemas.md)
 
 ## Indexes and queries
 
@@ -100,6 +101,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A hybrid search scans only as far as its first ten rows need](fused-rank-targets.md)
 - [A screen of 64 or 128 bits for distant vector lists](angle-screen.md)
 - [BM25 with a predicted threshold, and the lookups of filters and graph steps](predicted-text-threshold.md)
+- [The order of long strings with a common prefix](long-string-order.md)
 
 ## Cluster and placement
 
@@ -129,6 +131,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Queries stay off the bucket while roles and runs change](warm-role-changes.md)
 - [Short visits evicted steadily queried tenants](short-visits.md)
 - [The owner refuses no query that its readers have the cores for](readers-before-refusals.md)
+- [Verdicts that do not spread a failure](verdicts.md)
+- [Caches hold whole tenants](whole-tenants.md)
 
 ## Scheduling and overload
 
@@ -151,6 +155,9 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Admitting openings and collections](opening-admission.md)
 - [Shared work runs in the classes that wait for it](priority-inheritance.md)
 - [Commits are refused last, and tenants leave an overloaded node](overload-order.md)
+- [Checkpoints that do not starve](checkpoints-under-overload.md)
+- [Cold queries are admitted by their cost in reads](cold-query-admission.md)
+- [The cost of a refusal](cost-of-a-refusal.md)
 
 ## History and backups
 
@@ -191,6 +198,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Import refuses a file that has a second reading](import-refuses-a-second-reading.md)
 - [One set of rules for the LangChain and LlamaIndex stores](store-ownership.md)
 - [The chart's pod management policy](pod-management-policy.md)
+- [A repeated import is compared with the tenant's ids, and computes no old ones](generated-ids-need-append.md)
+- [A retry budget that delays calls instead of failing them](retry-budget.md)
 
 ## Measurements
 
