@@ -283,7 +283,7 @@ impl Cache {
         let mut request = std::pin::pin!(async {
             tokio::select! {
                 biased;
-                result = self.get_exact_range(&object, range.clone(), priority) => (result, false),
+                result = self.fetch_range(&object, range.clone(), priority) => (result, false),
                 bytes = self.wait_for_stored_range(&object, range.clone(), &range_stored) => (Ok(bytes), true),
             }
         });

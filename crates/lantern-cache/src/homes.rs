@@ -2,10 +2,12 @@
 //!
 //! A home is trusted no more than the local disk. It sends blocks as they are stored, and the
 //! requester verifies each against its object and offset. An object without a checksum seed
-//! cannot be verified that way, and so has no home.
+//! cannot be verified that way, and so has no home. Warming copies whole ranges from a tenant's former
+//! owner to the disk, where each read verifies them in the same way.
 
 use std::{
     io,
+    ops::Range,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -48,6 +50,10 @@ pub trait CacheHomes: Send + Sync {
         ranges: &[BlockRange],
         priority: Priority,
     ) -> oneshot::Receiver<Bytes>;
+
+    /// Asks the node that the tenant of `object` is leaving for the bytes at `range`. The sender is dropped
+    /// if there is no such node, or if it fails or lacks some of them.
+    fn request_range(&self, object: &ObjectHandle, range: Range<u64>) -> oneshot::Receiver<Bytes>;
 }
 
 impl Cache {
@@ -109,6 +115,39 @@ impl Cache {
             Some(payloads) = home_read => Ok(payloads),
             result = self.download_blocks(object, ranges, priority) => result,
         }
+    }
+
+    /// Returns the unverified bytes at `range`. Warming asks the tenant's former owner before the bucket.
+    pub(crate) async fn fetch_range(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, CacheError> {
+        if priority == Priority::Warming
+            && object.checksum_seed.is_some()
+            && let Some(homes) = self.0.homes.get()
+            && let Ok(bytes) = homes.request_range(object, range.clone()).await
+            && bytes.len() as u64 == range.end - range.start
+        {
+            return Ok(bytes);
+        }
+        self.get_exact_range(object, range, priority).await
+    }
+
+    /// Answers [`CacheHomes::request_range`], or returns `None` if a part of `range` is not cached.
+    pub async fn read_stored_range(
+        &self,
+        object: ObjectHandle,
+        range: Range<u64>,
+    ) -> Option<Bytes> {
+        if range.is_empty() || range.end > object.size {
+            return None;
+        }
+        let (cache, handle) = (self.clone(), object.clone());
+        let read = move || cache.read_local_range(&handle, range, true);
+        let result = self.0.disk_reads.try_operation(ThreadUse::Exclusive, read).await.ok()?;
+        result.inspect_err(|error| self.discard_local_copy(&object, error)).ok()?
     }
 
     async fn read_from_home(

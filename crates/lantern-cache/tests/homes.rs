@@ -1,6 +1,6 @@
 //! What a cache accepts from a cache home, and what it keeps of the payload that has one.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
@@ -37,6 +37,10 @@ impl CacheHomes for FixedReplyHome {
         let (sender, receiver) = oneshot::channel();
         sender.send(self.0.clone()).unwrap();
         receiver
+    }
+
+    fn request_range(&self, object: &ObjectHandle, _: Range<u64>) -> oneshot::Receiver<Bytes> {
+        self.request_blocks(object, &[], Priority::Warming)
     }
 }
 
@@ -92,6 +96,23 @@ async fn home_block_counts_only_if_its_checksum_proves_object_and_offset() {
         assert_eq!(counts, expected_counts);
         // Only the object that cannot have a home takes local disk space.
         assert_eq!(metrics.disk_bytes > 0, seed.is_none());
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn range_from_a_former_owner_is_verified_when_it_is_read() {
+    for (seed, copied_values, copied_seed, expects_bucket_read) in [
+        (Some(7), [1, 2], Some(7), false),
+        (Some(7), [3, 4], Some(8), true),
+        (None, [3, 4], None, true),
+    ] {
+        let copy = create_blocks(copied_values, copied_seed).concat();
+        let (cache, _directory) = open_cache(seed, copy.into());
+        let object = ObjectHandle::new("key", OBJECT_SIZE).with_checksum_seed(seed);
+        cache.prefetch_range(&object, 0..OBJECT_SIZE, Priority::Warming).await.unwrap();
+        let options = ReadOptions { priority: Priority::Query, retain_in_memory: true };
+        assert_eq!(cache.read_block(&object, FIRST_BLOCK, options).await.unwrap()[0], 1);
+        assert_eq!(cache.get_bucket().get_metrics().requests.get > 0, expects_bucket_read);
     }
 }
 

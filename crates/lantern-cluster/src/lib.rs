@@ -57,7 +57,7 @@ pub use membership::MAX_DETECTION_TIME;
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate, ShardAssignment, parse_run_key};
 pub use planner::{
-    ChangeReason, CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, MAX_PLANNED_UTILIZATION,
+    CacheState, ChangeReason, CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, MAX_PLANNED_UTILIZATION,
     MAX_SMALL_TENANT_BYTES, MovingAverage, NodeLoad, Planner, RoleChange, TenantLoad,
     select_sharded_runs,
 };

@@ -80,6 +80,10 @@ pub struct Assignment {
     /// binary logarithm of its queries a second for each byte, by which all of its hosts rank it.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub uncached_rank: Option<i8>,
+    /// The host that the tenant is leaving or has left, until its new owner is warm. It is one of
+    /// `readers` for that reason alone.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub former_owner: Option<HostId>,
 }
 
 impl Assignment {
@@ -130,6 +134,12 @@ impl Assignment {
         })
     }
 
+    /// Removes the former owner from the readers, and returns it.
+    pub(crate) fn take_former_owner(&mut self) -> Option<HostId> {
+        self.readers.retain(|host| Some(*host) != self.former_owner);
+        self.former_owner.take()
+    }
+
     /// Creates the assignment of a tenant that involves only `owner`.
     pub(crate) fn new(owner: HostId) -> Self {
         Self {
@@ -144,6 +154,7 @@ impl Assignment {
             shards: Vec::new(),
             former_roles: None,
             uncached_rank: None,
+            former_owner: None,
         }
     }
 }

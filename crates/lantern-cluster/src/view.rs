@@ -372,7 +372,10 @@ impl ClusterView {
     ///
     /// For the same reason, the planned owner of a tenant with readers is one too while it drains. It hands
     /// the tenant to a warm reader within seconds, and would then be idle until its other tenants have moved.
-    pub fn iterate_readers(&self, tenant: &TenantName) -> impl Iterator<Item = &Peer> + use<'_> {
+    pub fn iterate_readers(
+        &self,
+        tenant: &TenantName,
+    ) -> impl Iterator<Item = &Peer> + Clone + use<'_> {
         let assignment = self.plan.find_assignment(tenant).into_iter();
         let is_draining =
             |host: &&HostId| self.find_host(**host).is_some_and(|member| member.report.is_draining);

@@ -67,6 +67,7 @@ pub(crate) struct Admission {
     max_memtable_bytes: u64,
     pub pressure_reports: PressureReports,
     cpu_backlog: Mutex<CpuBacklog>,
+    work_backlog: Mutex<CpuBacklog>,
     /// Whether commits have been at risk for [`MIN_BACKLOG_TIME`], for lack of any resource.
     has_lasting_risk: AtomicBool,
 }
@@ -92,6 +93,7 @@ impl Admission {
             pressure_reports: PressureReports::default(),
             has_lasting_risk: false.into(),
             cpu_backlog: Mutex::default(),
+            work_backlog: Mutex::default(),
             context,
             free_log_bytes: u64::MAX.into(),
             scheduling_delay_micros: 0.into(),
@@ -112,6 +114,12 @@ impl Admission {
             true => CpuBacklog::Checkpoints,
             false => self.get_cpu_backlog(),
         }
+    }
+
+    /// Like [`Self::get_overload`], but late I/O threads count only while checkpoints lag. A starved host
+    /// has those at any load, and giving up tenants does not help it.
+    pub fn get_work_backlog(&self) -> CpuBacklog {
+        *self.work_backlog.lock()
     }
 
     pub fn set_free_log_bytes(&self, free_bytes: u64) {
@@ -232,6 +240,11 @@ impl Admission {
             pressure.has_risk(now).then(|| times.risk_start_time.unwrap_or(now));
         self.has_lasting_risk.store(has_lasted(times.risk_start_time, now), Relaxed);
         *self.cpu_backlog.lock() = times.classify_backlog(now);
+        *self.work_backlog.lock() = match self.get_overload() {
+            CpuBacklog::Checkpoints if times.pressure.has_lag(now) => CpuBacklog::Checkpoints,
+            _ if has_lasted(times.queue_start_time, now) => CpuBacklog::Requests,
+            _ => CpuBacklog::None,
+        };
     }
 }
 

@@ -44,6 +44,8 @@ pub(crate) enum Message {
     GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
     /// The reply says for each request whether it is a hit. Its body has the blocks of the hits.
     ReadBlocks { tenant: TenantName, requests: Vec<BlockRequest> },
+    /// Needs write version 6. The reply says whether the range is cached, and its body has the bytes.
+    ReadRange { tenant: TenantName, request: BlockRequest },
     /// The reply is an optional [`LoadReport`].
     GetLoad,
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
@@ -76,7 +78,7 @@ pub(crate) struct ForwardedRequest {
 /// The named tenants that are open and queried, each with its state if that has changed.
 pub(crate) type CheckpointStates = Vec<(TenantName, Option<Bytes>)>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LoadReport {
     pub load: NodeLoad,
     /// Identifies the plan that the sender has.

@@ -340,6 +340,9 @@ impl Node {
             Message::ReadBlocks { tenant, requests } => {
                 Box::pin(self.0.home_server.read_blocks(envelope, tenant, requests)).await
             }
+            Message::ReadRange { tenant, request } => {
+                Box::pin(self.0.home_server.read_range(envelope, tenant, request)).await
+            }
             Message::RecordIncarnation { tenant, incarnation } => {
                 self.0.router.record_incarnation(&tenant, incarnation);
                 envelope.encode_message(&(), &[])

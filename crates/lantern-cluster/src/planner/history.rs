@@ -83,11 +83,19 @@ pub(super) struct NodeHistory {
     core_speed: MovingAverage,
     /// Counts while it has no idle time.
     pub saturation: RoundCounter,
+    /// Counts while it is starved.
+    starvation: RoundCounter,
     /// Whether it was nearly empty, and is still getting its share of the tenants.
     pub is_filling: bool,
 }
 
 impl NodeHistory {
+    /// Returns whether the node `is_starved`, and has been so for less time than the averages cover.
+    /// A longer starvation is its normal state.
+    pub fn record_starvation(&mut self, is_starved: bool, round: u32) -> bool {
+        is_starved && self.starvation.count_round(round) <= AVERAGED_ROUND_COUNT
+    }
+
     /// Adds the samples to their averages, and returns the product of those. A change of the speed that
     /// noise cannot explain starts a new average. Other processes take cores only for a while.
     pub fn average_capacity(&mut self, core_count: f64, core_speed: f64) -> f64 {
@@ -98,6 +106,11 @@ impl NodeHistory {
         self.core_count.add_sample(core_count, AVERAGED_ROUND_COUNT);
         self.core_speed.add_sample(core_speed, AVERAGED_ROUND_COUNT);
         self.core_count.value * self.core_speed.value
+    }
+
+    /// Returns the last result of [`Self::average_capacity`].
+    pub fn find_capacity(&self) -> Option<f64> {
+        (self.core_count.sample_count > 0).then_some(self.core_count.value * self.core_speed.value)
     }
 }
 

@@ -1,6 +1,9 @@
 //! What each node reports to the planner.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use lantern_api::{Epoch, TenantName};
 use serde::{Deserialize, Serialize};
@@ -23,7 +26,7 @@ pub const LARGE_OBJECT_DIVISOR: u64 = 32;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub host: HostId,
-    #[serde(default, with = "lantern_api::tagged_only")]
+    #[serde(default)]
     pub zone: Option<Arc<str>>,
     /// Whether it may get new roles and tenants. It keeps its present ones in any case.
     pub accepts_roles: bool,
@@ -32,14 +35,26 @@ pub struct NodeLoad {
     /// The work that one core does in a second, in a unit that all nodes share.
     pub core_speed: f64,
     pub cache_bytes: u64,
-    #[serde(default, with = "lantern_api::tagged_only")]
+    #[serde(default)]
     pub backlog: CpuBacklog,
+    /// Whether its timers or this report were late, so that `core_count` may be far below its usual value.
+    #[serde(default)]
+    pub is_starved: bool,
+    /// Whether the bucket throttles its reads.
+    #[serde(default)]
+    pub is_throttled: bool,
     /// The bytes that queries read on this node, and that it has yet to download.
     pub queried_cold_bytes: u64,
+    /// The bytes that queries read on this node, and that do not fit its cache.
+    #[serde(default)]
+    pub excess_bytes: u64,
     /// The open tenants. An idle tenant is released, and so costs the planner nothing.
     pub tenants: Vec<TenantLoad>,
     /// The cores that the node uses as a reader of other nodes' tenants.
     pub reader_cores: Vec<(TenantName, f32)>,
+    /// The tenants that it has owned or is about to own, and of which it has cached less than half.
+    #[serde(default)]
+    pub cold_tenants: BTreeSet<TenantName>,
 }
 
 /// The work that has been waiting for a node's cores for several seconds.
@@ -89,7 +104,7 @@ impl NodeLoad {
         }
     }
 
-    fn count_used_cores(&self) -> f64 {
+    pub(super) fn count_used_cores(&self) -> f64 {
         let owner_loads = (self.tenants.iter())
             .map(|tenant| [tenant.write_cores, tenant.query_cores, tenant.request_rate]);
         let reader_loads = self.reader_cores.iter().map(|(_, cores)| [0.0, *cores, 0.0]);
@@ -101,6 +116,17 @@ impl NodeLoad {
         let used_cores = self.count_used_cores();
         CpuUsage::new(used_cores, used_cores + idle_cores, self.core_count).available_cores
     }
+}
+
+/// Whether a tenant's owner has cached what its queries read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CacheState {
+    #[default]
+    Warm,
+    /// It lacks a large part, and is downloading that.
+    Warming,
+    /// It lacks a large part, and has no space for that.
+    Uncached,
 }
 
 /// What one tenant uses on its owner.
@@ -115,21 +141,23 @@ pub struct TenantLoad {
     /// Commits and answered queries a second, which also take time on the I/O threads.
     pub request_rate: f32,
     /// The queries a second of the last minutes.
-    #[serde(default, with = "lantern_api::tagged_only")]
+    #[serde(default)]
     pub query_rate: f32,
     /// The bytes of its runs that a search ranks with.
     pub index_bytes: u64,
     /// The other bytes of its runs.
     pub payload_bytes: u64,
     /// The payload bytes of its objects above [`LARGE_OBJECT_DIVISOR`], by key, if it has cache homes.
-    #[serde(default, with = "lantern_api::tagged_only")]
+    #[serde(default)]
     pub large_objects: BTreeMap<String, u64>,
     /// The index bytes of each run that should be in a shard, by key. They are part of `index_bytes`.
     /// A run that is too large for one shard has an entry for each of its objects.
-    #[serde(default, with = "lantern_api::tagged_only")]
+    #[serde(default)]
     pub sharded_runs: BTreeMap<String, u64>,
     /// Whether it is queried often enough to be worth caching.
     pub has_queries: bool,
+    #[serde(default)]
+    pub cache_state: CacheState,
     /// Whether its traffic has not been measured for a whole averaging period on this node.
     pub is_recently_opened: bool,
     pub is_movable: bool,

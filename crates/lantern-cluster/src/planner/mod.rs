@@ -5,19 +5,20 @@
 //!
 //! - Only an **overloaded** node is relieved, and only readers are added, on the CPU time of the last
 //!   seconds. Every other decision uses **averages over minutes**, which `history` keeps.
-//! - An **absent** host keeps its roles, and gets its tenants back when it returns. If it stays away,
-//!   other nodes replace it, and the plan remembers the **former roles** for its later return.
-//! - Only a tenant's first standby and cache homes, the replacements of lost roles and the moves
-//!   off an overloaded node are unconditional. Every other change spends from one **download
-//!   budget**, which is empty while a host is absent or caches are cold.
+//! - A **starved** node is expected to recover, and an **absent** host to return. Both keep their roles. If
+//!   a host stays away, other nodes replace it, and the plan remembers the **former roles** for its return.
+//! - Only a tenant's first standby and cache homes, the replacements of lost roles and the moves that
+//!   protect commits are unconditional. Every other change spends from one **`budget`** of cold bytes.
+//! - A **former owner** stays a reader until the new owner is warm.
 //! - Bytes are a constraint: a tenant or a further reader goes only where it fits.
 //! - A standby and a second reader are in another **zone** than the owner, if such a node exists.
 //!
 //! A round builds a `model` of the nodes and of each `tenant` with its previous roles. Then `roles`
 //! revises readers and cache homes, `shards` the holders of the largest indexes, `standbys` the other
 //! tenants' standbys, and `moves` the owners.
-//! journal/planner.md and journal/steady-plan.md have the measurements.
+//! journal/planner.md, journal/steady-plan.md and journal/cold-budget.md have the measurements.
 
+mod budget;
 mod cache_ranks;
 mod history;
 mod load;
@@ -37,7 +38,7 @@ use std::{
 
 pub use history::MovingAverage;
 use lantern_api::TenantName;
-pub use load::{CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, NodeLoad, TenantLoad};
+pub use load::{CacheState, CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, NodeLoad, TenantLoad};
 pub use moves::{MAX_PLANNED_UTILIZATION, MAX_SMALL_TENANT_BYTES};
 pub use shards::select_sharded_runs;
 
@@ -54,8 +55,8 @@ const RETENTION_ROUND_COUNT: u32 = 15 * 60 / 2;
 const DIVIDED_RETENTION_ROUND_COUNT: u32 = 36 * 3600 / 2;
 
 /// Such a tenant gets another reader only after it has needed one for this many rounds, since a
-/// shorter surge would end before the reader is warm. If its queries alone overload its present
-/// readers, which no move can change, it gets one at once.
+/// shorter surge would end before the reader is warm. If its queries exhaust its present nodes, it
+/// gets one at once.
 const DIVIDED_SURGE_ROUND_COUNT: u32 = 90 / 2;
 
 /// Why a plan differs from the previous one.
@@ -129,11 +130,16 @@ impl Planner {
             .map(|(name, assignment)| (name.clone(), assignment.clone()))
             .collect();
         for tenant in &mut tenants {
-            tenant.reader_count = self.choose_reader_count(tenant, is_busy);
             tenant.charge_nodes(&mut cluster.nodes, 1.0);
-            if tenant.owner != tenant.planned_owner {
-                cluster.record_download(tenant.planned_owner, tenant.get_owner_demand().cache);
+            if tenant.can_move(&cluster.nodes) {
+                cluster
+                    .budget
+                    .record_download(tenant.planned_owner, tenant.get_owner_demand().cache);
             }
+        }
+        cluster.check_cache_space(loads);
+        for tenant in &mut tenants {
+            tenant.reader_count = self.choose_reader_count(tenant, &cluster, is_busy);
         }
 
         roles::assign_roles(&mut tenants, &mut cluster);
@@ -143,7 +149,7 @@ impl Planner {
         moves::plan_moves(&mut tenants, &mut cluster, &mut self.history);
 
         self.are_caches_full = cluster.get_mean_fill(0.0) > model::MAX_MEAN_FILL;
-        tracing::debug!(has_budget = cluster.has_download_budget(), nodes = %cluster, "planned");
+        tracing::debug!(has_budget = cluster.budget.has_remainder(), nodes = %cluster, "planned");
 
         let mut changes = Vec::new();
         for mut tenant in tenants {
@@ -171,7 +177,12 @@ impl Planner {
     }
 
     /// Returns the number of readers that `tenant` needs, unless that change has to wait.
-    fn choose_reader_count(&mut self, tenant: &TenantModel, is_cluster_busy: bool) -> usize {
+    fn choose_reader_count(
+        &mut self,
+        tenant: &TenantModel,
+        cluster: &ClusterModel,
+        is_cluster_busy: bool,
+    ) -> usize {
         // A reader would need the whole index.
         if tenant.is_sharded {
             return 0;
@@ -179,6 +190,9 @@ impl Planner {
         let (name, present_count) = (&tenant.load.name, tenant.previous.readers.len());
         let (min_count, round) = (roles::count_min_readers(tenant), self.history.round);
         let count = roles::count_readers(tenant).max(min_count);
+        if roles::lacks_query_capacity(tenant, cluster) {
+            return count.max(present_count + 1);
+        }
         let is_deferred = match count.cmp(&present_count) {
             Ordering::Less if tenant.load.is_recently_opened => true,
             Ordering::Less => {
@@ -190,7 +204,6 @@ impl Planner {
                 tenant.is_divided()
                     && self.history.get_tenant(name).shortage.count_round(round)
                         <= DIVIDED_SURGE_ROUND_COUNT
-                    && tenant.divide_demand(present_count)[1].recent_cpu <= MAX_PLANNED_UTILIZATION
             }
         };
         if is_deferred { present_count.max(min_count) } else { count }

@@ -8,14 +8,11 @@ use std::{
 };
 
 use super::{
+    budget::ColdBudget,
     history::History,
     load::{CpuBacklog, NodeLoad},
 };
 use crate::{HostId, successors::select_successors};
-
-/// The download budget, as a fraction of all caches. Warming takes a few seconds for it if it is
-/// spread over all nodes.
-const DOWNLOAD_BUDGET: f64 = 0.02;
 
 /// Roles leave a cache above this fill, just before warming has to omit some of their bytes.
 pub(super) const MAX_FILL: f64 = 0.92;
@@ -90,27 +87,26 @@ pub(super) struct NodeModel {
     /// The nodes that share its tenants after its failure.
     pub successors: Vec<usize>,
     pub capacity: Resources,
+    /// The part of `capacity.recent_cpu` that it has reported as unused. It is 0 for an absent host.
+    pub idle_cpu: f64,
     /// With every tenant on its planned owner.
     pub used: Resources,
     /// The part of `used` that tenants with readers take, which no move of a small tenant frees.
     pub fixed: Resources,
     /// The indexes that it holds only as a standby, in the space that `used` leaves.
     pub standby_cache: f64,
-    /// Whether queries read more than its share of the download budget from the bucket.
-    pub is_cold: bool,
+    /// Whether it has been starved for a short time. Its average capacity then ignores that time.
+    pub is_starved: bool,
     /// Whether it serves tenants whose planned owner cannot take them.
     pub is_successor: bool,
     /// Whether it has had no idle time for longer than noise lasts.
     pub has_lasting_overload: bool,
     /// See [`NodeHistory::is_filling`](super::history::NodeHistory::is_filling).
     pub is_filling: bool,
-    /// The cache that it has yet to fill, for its present roles and for changes of the plan.
-    pub pending_download: f64,
 }
 
 impl NodeModel {
     fn new(host: HostId, accepts_roles: bool, capacity: Resources) -> Self {
-        let (used, fixed, standby_cache, is_cold, pending_download) = Default::default();
         Self {
             host,
             zone: None,
@@ -118,14 +114,14 @@ impl NodeModel {
             backlog: CpuBacklog::None,
             successors: Vec::new(),
             capacity,
-            used,
-            fixed,
-            standby_cache,
-            is_cold,
+            idle_cpu: 0.0,
+            used: Resources::default(),
+            fixed: Resources::default(),
+            standby_cache: 0.0,
+            is_starved: false,
             is_successor: false,
             has_lasting_overload: false,
             is_filling: false,
-            pending_download,
         }
     }
 
@@ -154,8 +150,10 @@ pub(super) struct ClusterModel {
     pub mean_cache_bytes: f64,
     /// The work that the mean node can do, in cores times their speed.
     pub mean_capacity: f64,
-    /// In caches of the mean node. One change may make it negative.
-    download_budget: f64,
+    pub budget: ColdBudget,
+    pub has_absent_host: bool,
+    /// Whether queries read more than all caches hold.
+    is_short_of_cache: bool,
 }
 
 impl ClusterModel {
@@ -167,26 +165,28 @@ impl ClusterModel {
         let get_cache_bytes = |load: &NodeLoad| load.cache_bytes.max(1) as f64;
         let mean_capacity = get_mean(|load| load.core_count * load.core_speed);
         let mean_cache_bytes = get_mean(get_cache_bytes);
-        let cold_fraction = get_mean(|load| load.queried_cold_bytes as f64) / mean_cache_bytes;
         let present_nodes = loads.iter().map(|load| {
             // A backlog shows at once that no core is idle, which the averages would show too late.
             let recent_core_count = match load.backlog {
                 CpuBacklog::None => load.core_count,
                 _ => load.count_available_cores(0.0),
             };
+            let (round, core_speed) = (history.round, load.core_speed / mean_capacity);
+            let node_history = history.get_node(load.host);
+            let is_starved = node_history.record_starvation(load.is_starved, round);
             let capacity = Resources {
-                cpu: history
-                    .get_node(load.host)
-                    .average_capacity(load.core_count, load.core_speed / mean_capacity),
-                recent_cpu: recent_core_count * load.core_speed / mean_capacity,
+                cpu: match is_starved {
+                    true => node_history.find_capacity().unwrap_or(load.core_count * core_speed),
+                    false => node_history.average_capacity(load.core_count, core_speed),
+                },
+                recent_cpu: recent_core_count * core_speed,
                 cache: get_cache_bytes(load) / mean_cache_bytes,
             };
-            let pending_download = load.queried_cold_bytes as f64 / mean_cache_bytes;
             NodeModel {
                 zone: load.zone.clone(),
                 backlog: load.backlog,
-                is_cold: pending_download > DOWNLOAD_BUDGET,
-                pending_download,
+                is_starved,
+                idle_cpu: (recent_core_count - load.count_used_cores()).max(0.0) * core_speed,
                 ..NodeModel::new(load.host, load.accepts_roles, capacity)
             }
         });
@@ -201,23 +201,28 @@ impl ClusterModel {
             });
         }
         Self {
+            budget: ColdBudget::new(loads, nodes.len(), mean_cache_bytes),
             nodes,
             mean_cache_bytes,
             mean_capacity,
-            download_budget: match absent_hosts.is_empty() {
-                true => (DOWNLOAD_BUDGET - cold_fraction) * node_count,
-                false => 0.0,
-            },
+            has_absent_host: !absent_hosts.is_empty(),
+            is_short_of_cache: false,
         }
     }
 
-    pub fn has_download_budget(&self) -> bool {
-        self.download_budget > 0.0
+    /// Empties the budget if the data exceeds the caches. The nodes must be charged for their roles. The
+    /// fill alone is no evidence, since it includes the tenants that nobody queries.
+    pub fn check_cache_space(&mut self, loads: &[NodeLoad]) {
+        self.is_short_of_cache =
+            self.get_mean_fill(0.0) > MAX_FILL && loads.iter().any(|load| load.excess_bytes > 0);
+        if self.is_short_of_cache {
+            self.budget.clear_remainder();
+        }
     }
 
-    pub fn record_download(&mut self, node: usize, cache: f64) {
-        self.nodes[node].pending_download += cache;
-        self.download_budget -= cache;
+    /// Returns whether a role may change for balance. That gain would not outlast a host's absence.
+    pub fn can_rebalance(&self) -> bool {
+        self.budget.has_remainder() && !self.has_absent_host
     }
 
     /// Returns the CPU utilization of all nodes together.
@@ -226,9 +231,13 @@ impl ClusterModel {
     }
 
     /// Returns the factor by which the thresholds of the fill rise if the roles exceed
-    /// [`MAX_MEAN_FILL`], so that the excess is spread evenly.
+    /// [`MAX_MEAN_FILL`], so that the excess is spread evenly. Among caches that all overflow, that
+    /// would gain nothing.
     pub fn get_fill_scale(&self) -> f64 {
-        (self.get_mean_fill(0.0) / MAX_MEAN_FILL).max(1.0)
+        match self.is_short_of_cache {
+            true => 1.0,
+            false => (self.get_mean_fill(0.0) / MAX_MEAN_FILL).max(1.0),
+        }
     }
 
     /// Returns the fill of all caches together, with `cache` added.

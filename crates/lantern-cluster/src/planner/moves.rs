@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use super::{
     ChangeReason,
     history::{History, MAX_NOISE_RATIO},
-    load::CpuBacklog,
+    load::{CacheState, CpuBacklog},
     model::{ClusterModel, MAX_FILL, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
@@ -22,7 +22,7 @@ use super::{
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Imbalance {
     /// The node is saturated, or nearly so for a reason other than noise. These
-    /// moves need no download budget, and may nearly fill their targets' caches.
+    /// moves may nearly fill their targets' caches.
     Overload,
     /// What its queries read is about to exceed its cache, while another cache has space.
     Cache,
@@ -43,7 +43,8 @@ const SATURATED_UTILIZATION: f64 = 0.98;
 const URGENT_STOP_UTILIZATION: f64 = 0.5;
 
 /// A saturation that lasts for more rounds than this is not noise. Then, and at once if checkpoints
-/// lag or a successor has a backlog, a target needs to be less busy only by the second factor.
+/// lag or a successor that is not starved has a backlog, a target needs to be less busy only by the
+/// second factor.
 const MAX_NOISE_ROUND_COUNT: u32 = 40 / 2;
 const MIN_LASTING_OVERLOAD_RATIO: f64 = 1.15;
 
@@ -59,8 +60,8 @@ const STOP_CPU_DIFFERENCE: f64 = 0.1;
 const START_CPU_UTILIZATION: f64 = 1.0 / MAX_NOISE_RATIO;
 const STOP_CPU_UTILIZATION: f64 = 0.5;
 
-/// A node below the first fraction of the mean CPU utilization counts as new. Until it has reached the
-/// second, it gets tenants from every node that exceeds it by [`STOP_CPU_DIFFERENCE`].
+/// A node below the first fraction of the mean CPU utilization and of the mean number of tenants counts as
+/// new. Until its utilization has reached the second, it gets tenants from every node that exceeds it by [`STOP_CPU_DIFFERENCE`].
 const MAX_NEW_NODE_RATIO: f64 = 0.4;
 const MAX_UNDERUSED_RATIO: f64 = 0.72;
 
@@ -68,15 +69,18 @@ const MAX_UNDERUSED_RATIO: f64 = 0.72;
 /// would cause a few of them whenever it opens a little space.
 const MIN_STEP: f64 = 0.06;
 
-/// A node is the target of further moves while it has less than this fraction of the mean cache to
-/// download, which takes it about 15 s.
-const MAX_PENDING_DOWNLOAD: f64 = 0.08;
+/// Unless its overload is certain to last, a node keeps its lightest tenants, up to this fraction of its
+/// capacity. They gain too little for their handovers, and with Zipf loads they are most of its tenants.
+const LIGHT_TENANT_FRACTION: f64 = 0.25;
 
 /// A source tries its tenants on this many targets in one round.
 const MAX_TARGET_COUNT: usize = 8;
 
-/// A tenant above either of these delays many requests at once, and moves only as a last resort.
-const MAX_SMALL_TENANT_CPU: f64 = 0.04;
+/// A tenant that takes more of a node's CPU or cache moves only as a last resort. It delays many requests
+/// at once, and takes its target long to warm.
+const MAX_SMALL_TENANT_FRACTION: f64 = 0.08;
+
+/// A larger tenant needs longer than a drain to warm another node.
 pub const MAX_SMALL_TENANT_BYTES: u64 = 512 << 20;
 
 /// A node that has returned gets tenants for this fraction of its CPU in each round. With its cold
@@ -103,8 +107,10 @@ pub(super) fn plan_moves(
 ) {
     let has_running_moves = tenants.iter().any(|tenant| tenant.can_move(&cluster.nodes));
     let mut candidates = Vec::from_iter(cluster.nodes.iter().map(|_| Vec::new()));
+    let mut tenant_counts = vec![0.0; cluster.nodes.len()];
     for tenant in tenants {
         let load = tenant.load;
+        tenant_counts[tenant.planned_owner] += 1.0;
         if load.is_movable && !load.is_recently_opened && tenant.owner == tenant.planned_owner {
             candidates[tenant.owner].push(tenant);
         }
@@ -112,9 +118,10 @@ pub(super) fn plan_moves(
     let fill_scale = cluster.get_fill_scale();
     let mean_utilization = cluster.get_mean_utilization();
     let round = history.round;
-    for node in &mut cluster.nodes {
+    let mean_tenant_count = tenant_counts.iter().sum::<f64>() / tenant_counts.len() as f64;
+    for (node, tenant_count) in cluster.nodes.iter_mut().zip(tenant_counts) {
         node.has_lasting_overload = node.backlog == CpuBacklog::Checkpoints
-            || (node.backlog == CpuBacklog::Requests && node.is_successor)
+            || (node.backlog == CpuBacklog::Requests && node.is_successor && !node.is_starved)
             || (node.backlog == CpuBacklog::Requests
                 || node.get_fractions(node.used).recent_cpu > SATURATED_UTILIZATION)
                 && history.get_node(node.host).saturation.count_round(round)
@@ -123,13 +130,13 @@ pub(super) fn plan_moves(
             node.get_fractions(node.used).cpu / mean_utilization,
             &mut history.get_node(node.host).is_filling,
         );
-        *is_filling = ratio < MAX_NEW_NODE_RATIO
+        *is_filling = ratio.max(tenant_count / mean_tenant_count) < MAX_NEW_NODE_RATIO
             || (*is_filling && (ratio < MAX_UNDERUSED_RATIO || has_running_moves));
         node.is_filling = *is_filling;
     }
     let previous_sources = std::mem::take(&mut history.sources);
     for imbalance in [Imbalance::Overload, Imbalance::Cache, Imbalance::Cpu] {
-        // The worst imbalances get the targets and the download budget first.
+        // The worst imbalances get the targets and the budget first.
         let mut sources = Vec::from_iter(0..cluster.nodes.len());
         sort_nodes(&mut sources, &cluster.nodes, imbalance);
         for source in sources.into_iter().rev() {
@@ -162,8 +169,26 @@ fn get_pressure(utilization: Resources, imbalance: Imbalance) -> f64 {
 }
 
 fn is_small(tenant: &TenantModel) -> bool {
-    tenant.get_owner_demand().cpu <= MAX_SMALL_TENANT_CPU
-        && tenant.get_total_bytes() <= MAX_SMALL_TENANT_BYTES
+    tenant.get_owner_demand().cpu <= MAX_SMALL_TENANT_FRACTION
+        && (tenant.get_total_bytes() <= MAX_SMALL_TENANT_BYTES
+            || tenant.index_cache + tenant.payload_cache <= MAX_SMALL_TENANT_FRACTION)
+}
+
+/// Returns whether a move would lose no cache, because the owner has little of `tenant`.
+fn is_cold(tenant: &TenantModel) -> bool {
+    tenant.load.cache_state != CacheState::Warm
+}
+
+/// Returns the lowest of `weights` that exceeds `light_weight` together with all lower ones, or else
+/// infinity.
+fn find_min_weight(mut weights: Vec<f64>, light_weight: f64) -> f64 {
+    weights.sort_by(f64::total_cmp);
+    let mut weight_sum = 0.0;
+    let first_heavy = weights.iter().find(|weight| {
+        weight_sum += **weight;
+        weight_sum > light_weight
+    });
+    first_heavy.copied().unwrap_or(f64::INFINITY)
 }
 
 /// Sorts `indexes` by rising pressure.
@@ -200,8 +225,10 @@ impl MovePlanner<'_> {
                     * (MIN_STEP / get_pressure(source.get_fractions(source.used), imbalance))
             }
         };
-        let accepts_step =
-            |node: &usize| self.accepts_move(*node, [source.used, nodes[*node].used], step);
+        let has_cold_tenant = tenants.iter().any(|tenant| is_cold(tenant));
+        let accepts_step = |node: &usize| {
+            self.accepts_move(*node, [source.used, nodes[*node].used], step, has_cold_tenant)
+        };
         let mut targets = Vec::from_iter((0..nodes.len()).filter(accepts_step));
         sort_nodes(&mut targets, nodes, imbalance);
         targets.truncate(MAX_TARGET_COUNT);
@@ -215,15 +242,21 @@ impl MovePlanner<'_> {
         let fills_new_node = imbalance == Imbalance::Cpu
             && target.is_filling
             && self.is_underused(target.get_fractions(target.used));
-        let small_weights =
-            tenants.iter().filter(|tenant| is_small(tenant)).map(|tenant| get_weight(tenant));
-        let min_weight = match fills_new_node || source.backlog == CpuBacklog::Checkpoints {
-            true => 0.0,
-            false if imbalance == Imbalance::Overload && !source.has_lasting_overload => {
-                source.used.recent_cpu / tenants.len() as f64 / 2.0
-            }
-            false => small_weights.sum::<f64>() / tenants.len() as f64 / 2.0,
+        let is_overload_certain = !source.is_starved
+            && (source.has_lasting_overload
+                || source.get_fractions(source.used).cpu > MAX_PLANNED_UTILIZATION);
+        let capacity = match source.is_starved && !source.has_lasting_overload {
+            true => source.capacity.cpu,
+            false => source.capacity.recent_cpu,
         };
+        let min_weight =
+            match imbalance != Imbalance::Cache && !fills_new_node && !is_overload_certain {
+                true => find_min_weight(
+                    tenants.iter().map(|tenant| get_weight(tenant)).collect(),
+                    LIGHT_TENANT_FRACTION * capacity,
+                ),
+                false => f64::MIN_POSITIVE,
+            };
         tenants.sort_by_cached_key(|tenant| {
             let weight = (!fills_new_node).then(|| get_weight(tenant).to_bits());
             (
@@ -236,7 +269,7 @@ impl MovePlanner<'_> {
         // A tenant that needs another standby on its target costs a second download, so it moves later.
         for allows_new_standby in [fills_new_node, true] {
             tenants.retain_mut(|tenant| {
-                get_weight(tenant) <= min_weight
+                get_weight(tenant) < min_weight
                     || !(allows_new_standby || is_small(tenant))
                     || !self.try_move(tenant, &targets, allows_new_standby)
             });
@@ -250,8 +283,13 @@ impl MovePlanner<'_> {
 
     /// Returns whether the source has the imbalance if its roles take `load`.
     fn needs_move(&self, load: Resources) -> bool {
-        let utilization = self.cluster.nodes[self.source].get_fractions(load);
-        let is_urgent = self.cluster.nodes[self.source].backlog == CpuBacklog::Checkpoints;
+        let source = &self.cluster.nodes[self.source];
+        let mut utilization = source.get_fractions(load);
+        if source.is_starved && source.backlog == CpuBacklog::None {
+            // While no request waits, only a demand that would overload it at its usual speed counts.
+            utilization.recent_cpu = load.recent_cpu / source.capacity.cpu;
+        }
+        let is_urgent = source.backlog == CpuBacklog::Checkpoints;
         let threshold = match (self.imbalance, self.is_continued) {
             (Imbalance::Overload, _) if is_urgent => URGENT_STOP_UTILIZATION,
             // A steady load that has only lost idle cores to other processes waits for a backlog.
@@ -267,12 +305,23 @@ impl MovePlanner<'_> {
             (Imbalance::Cpu, _) => self.mean_utilization,
         };
         get_pressure(utilization, self.imbalance) > threshold
-            && (self.imbalance == Imbalance::Overload || self.cluster.has_download_budget())
     }
 
     /// Returns whether moving `demand` to `target` lessens the imbalance and causes no other one.
-    /// `loads` are those of the source and of `target`.
-    fn accepts_move(&self, target: usize, loads: [Resources; 2], demand: Resources) -> bool {
+    /// `loads` are those of the source and of `target`. `is_cold` says that the move loses no cache.
+    fn accepts_move(
+        &self,
+        target: usize,
+        loads: [Resources; 2],
+        demand: Resources,
+        is_cold: bool,
+    ) -> bool {
+        let is_affordable = match self.imbalance {
+            Imbalance::Overload => is_cold || self.cluster.budget.has_remainder_on(target),
+            _ if self.cluster.has_absent_host => false,
+            Imbalance::Cache => is_cold || self.cluster.budget.has_remainder_on(target),
+            Imbalance::Cpu => self.cluster.budget.has_remainder_on(target),
+        };
         let (source, target) = (&self.cluster.nodes[self.source], &self.cluster.nodes[target]);
         let result = target.get_fractions(loads[1] + demand);
         // Comparing the nodes half way through the move makes each move lower the sum of squares.
@@ -308,6 +357,7 @@ impl MovePlanner<'_> {
                 };
                 let min_utilization = match (target.is_filling, self.is_continued) {
                     (true, _) => 0.0,
+                    (false, _) if source.is_starved => f64::INFINITY,
                     (false, true) => STOP_CPU_UTILIZATION,
                     (false, false) => START_CPU_UTILIZATION,
                 };
@@ -318,13 +368,7 @@ impl MovePlanner<'_> {
                 (has_gain, MAX_MEAN_FILL)
             }
         };
-        // After a restart on empty disks, a cold source has no cache that its tenants could lose.
-        let ignores_downloads = self.imbalance == Imbalance::Overload
-            && source.is_cold
-            && source.backlog != CpuBacklog::None;
-        let has_cache = (ignores_downloads
-            || (!target.is_cold && target.pending_download < MAX_PENDING_DOWNLOAD))
-            && result.cache <= max_fill * self.fill_scale;
+        let has_cache = is_affordable && result.cache <= max_fill * self.fill_scale;
         // Commits need no cache, and their refusal is worse than slow queries.
         let protects_commits =
             self.imbalance == Imbalance::Overload && source.backlog == CpuBacklog::Checkpoints;
@@ -359,7 +403,12 @@ impl MovePlanner<'_> {
         let is_suitable = |node: &usize| {
             !tenant.readers.contains(node)
                 && (allows_new_standby || keeps_standby(*node))
-                && self.accepts_move(*node, [self.source, *node].map(get_load), demand)
+                && self.accepts_move(
+                    *node,
+                    [self.source, *node].map(get_load),
+                    demand,
+                    is_cold(tenant),
+                )
         };
         let get_key = |node: &usize| {
             let result = nodes[*node].get_fractions(get_load(*node) + demand);
@@ -370,7 +419,7 @@ impl MovePlanner<'_> {
         else {
             return false;
         };
-        self.cluster.record_download(target, demand.cache);
+        self.cluster.budget.record_download(target, demand.cache);
         tenant.charge_nodes(&mut self.cluster.nodes, -1.0);
         tenant.set_planned_owner(target, Some(tenant.owner));
         tenant.charge_nodes(&mut self.cluster.nodes, 1.0);

@@ -7,6 +7,7 @@
 use super::{
     ChangeReason,
     model::{ClusterModel, MAX_FILL, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
+    moves::MAX_PLANNED_UTILIZATION,
     shards::assign_shards,
     standbys::StandbyPlanner,
     tenant::{CpuDemand, LargeObject, TenantModel},
@@ -15,6 +16,9 @@ use super::{
 /// A role stays with its node unless another one's price is lower by this much. A change costs a
 /// download, and leaves the tenant without that role's cache meanwhile.
 const ROLE_CHANGE_PRICE: f64 = 0.5;
+
+/// A starved node keeps its readers, but gets a new one only if the others are much busier.
+const STARVATION_PRICE: f64 = 2.0;
 
 /// A node with this price gets the role before all others, in whichever zone it is.
 const REQUIRED_NODE_PRICE: f64 = f64::NEG_INFINITY;
@@ -55,7 +59,7 @@ const MAX_PRECAUTION_FILL: f64 = 1.0;
 
 /// Revises all roles but the owner's.
 pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
-    // The largest tenants get the download budget first, and the smaller ones fill the gaps.
+    // The largest tenants get the budget first, and the smaller ones fill the gaps.
     tenants.sort_by_cached_key(|tenant| {
         let is_placed_by_size = tenant.standby.is_none() || tenant.reader_count > 0;
         (std::cmp::Reverse(is_placed_by_size.then(|| tenant.get_total_bytes())), tenant.hash_name())
@@ -89,6 +93,22 @@ pub(super) fn count_readers(tenant: &TenantModel) -> usize {
     let count = count_nodes(node_demand, 1 + tenant.previous.readers.len());
     let max_count = if tenant.is_divided() { (node_demand + 0.5).ceil() as usize } else { count };
     count.min(max_count).saturating_sub(1)
+}
+
+/// Returns whether the queries of a tenant with readers take nearly all that other tenants leave of its
+/// nodes, while the cluster has CPU time to spare. A node's fair queue gives its whole shortage to such a
+/// tenant, whose CPU time then falls although its demand does not.
+pub(super) fn lacks_query_capacity(tenant: &TenantModel, cluster: &ClusterModel) -> bool {
+    let CpuDemand { write, query } = tenant.recent_cpu;
+    if tenant.readers.is_empty() || query <= write {
+        return false;
+    }
+    let get_idle_cpu = |node: usize| cluster.nodes[node].idle_cpu;
+    let other_readers = tenant.readers.iter().copied().filter(|node| *node != tenant.owner);
+    let own_idle_cpu: f64 = other_readers.chain([tenant.owner]).map(get_idle_cpu).sum();
+    query > MAX_PLANNED_UTILIZATION * (query + own_idle_cpu)
+        && (0..cluster.nodes.len()).map(get_idle_cpu).sum::<f64>() > query
+        && query / tenant.readers.len() as f64 > MIN_DIVIDED_QUERY_CPU / 2.0
 }
 
 /// Returns the number of readers that are ready before the tenant's queries come, if the caches have space.
@@ -130,7 +150,7 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
             > MAX_INDEX_AND_SHARE_FILL.max(tenant.payload_cache / other_count as f64);
     let home_demand = tenant.payload_cache / MAX_CACHE_PER_HOME;
     let count = match tenant.needs_cache_homes() {
-        _ if present_count > 0 && !cluster.has_download_budget() => present_count,
+        _ if present_count > 0 && !cluster.can_rebalance() => present_count,
         true if (present_count as f64..=present_count as f64 * MAX_SHARE_GROWTH)
             .contains(&home_demand) =>
         {
@@ -181,7 +201,7 @@ fn assign_large_objects(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
             || get_fill(home) - get_fill(target) > MIN_OBJECT_MOVE_GAIN
         {
             tenant.large_objects[index].home = target;
-            cluster.record_download(target, cache);
+            cluster.budget.record_download(target, cache);
             tenant.reasons.push(ChangeReason::CacheFull);
         }
     }
@@ -217,7 +237,7 @@ fn assign_standby_reader(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
 
 fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let (present_count, mut count) = (tenant.previous.readers.len(), tenant.reader_count);
-    if !cluster.has_download_budget() {
+    if !cluster.budget.has_remainder() {
         count = count.min(present_count);
     }
     let demand = tenant.divide_demand(count)[1];
@@ -270,8 +290,10 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
 /// tenants have moved away. Those count for little, since they will.
 fn find_reader_price(model: &NodeModel, demand: Resources, is_incumbent: bool) -> Option<f64> {
     let (used, fixed) = (model.get_utilization(demand), model.get_fractions(model.fixed + demand));
-    (is_incumbent || fixed.cache <= MAX_PLANNED_FILL)
-        .then_some((used.cpu + used.cache) / 2.0 + 2.0 * (fixed.cpu + fixed.cache))
+    let starvation_price = if model.is_starved && !is_incumbent { STARVATION_PRICE } else { 0.0 };
+    (is_incumbent || fixed.cache <= MAX_PLANNED_FILL).then_some(
+        (used.cpu + used.cache) / 2.0 + 2.0 * (fixed.cpu + fixed.cache) + starvation_price,
+    )
 }
 
 /// Returns the number of nodes for `demand`, which is in units of what one node should get.
@@ -280,7 +302,7 @@ fn count_nodes(demand: f64, present_count: usize) -> usize {
 }
 
 /// Returns the `count` cheapest nodes for a role that `incumbents` have now, or all that can have
-/// it. Each new one spends `cache` from the download budget, without which no incumbent is replaced.
+/// it. Each new one spends `cache` from the budget, without which no incumbent is replaced.
 ///
 /// If the role is a replica of `owner`, zones count before prices for the first
 /// [`ESSENTIAL_READER_COUNT`] nodes: each avoids the zone of `owner`, and then that of the other one.
@@ -295,7 +317,7 @@ pub(super) fn choose_nodes(
     if count == 0 {
         return Vec::new();
     }
-    let has_budget = cluster.has_download_budget();
+    let has_budget = cluster.can_rebalance();
     let find_candidate = |(node, model): (usize, &NodeModel)| match incumbents.contains(&node) {
         true => Some((false, find_price(node, model)? - ROLE_CHANGE_PRICE, node)),
         false if model.accepts_roles => Some((!has_budget, find_price(node, model)?, node)),
@@ -323,7 +345,7 @@ pub(super) fn choose_nodes(
     }
     nodes.extend(candidates.into_iter().take(count - nodes.len()).map(|(_, _, node)| node));
     for node in nodes.iter().filter(|node| !incumbents.contains(node)) {
-        cluster.record_download(*node, cache);
+        cluster.budget.record_download(*node, cache);
     }
     nodes
 }

@@ -177,12 +177,15 @@ fn divide_runs(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
         (cache > MAX_SHARD_RATIO * mean_cache).then_some((index, *key, *run_cache))
     };
     if new_runs.is_empty()
-        && cluster.has_download_budget()
+        && cluster.can_rebalance()
         && let Some((source, key, cache)) = order.iter().rev().find_map(find_move)
     {
         shards[source].runs.remove(key);
         shards[smallest].runs.insert(key, cache);
-        shards[smallest].holders.iter().for_each(|node| cluster.record_download(*node, cache));
+        shards[smallest]
+            .holders
+            .iter()
+            .for_each(|node| cluster.budget.record_download(*node, cache));
         tenant.reasons.push(ChangeReason::CacheFull);
     }
     shards.retain(|shard| !shard.runs.is_empty());

@@ -58,7 +58,7 @@ impl StandbyPlanner {
     /// The nodes of `cluster` must not be charged for `tenant`.
     pub fn assign_standby(&mut self, tenant: &mut TenantModel, cluster: &mut ClusterModel) {
         let Some(standby) = self.find_new_standby(tenant, cluster) else { return };
-        cluster.record_download(standby, tenant.index_cache);
+        cluster.budget.record_download(standby, tenant.index_cache);
         let counts = &mut self.standby_counts[tenant.planned_owner];
         counts[standby] += 1;
         match tenant.standby.replace(standby) {
@@ -74,7 +74,7 @@ impl StandbyPlanner {
 
     /// Returns `None` if the tenant keeps its present standby, or if no successor accepts the role.
     fn find_new_standby(&self, tenant: &TenantModel, cluster: &ClusterModel) -> Option<usize> {
-        if tenant.standby.is_some() && !cluster.has_download_budget() {
+        if tenant.standby.is_some() && !cluster.can_rebalance() {
             return None;
         }
         let (owner, nodes) = (tenant.planned_owner, &cluster.nodes);

@@ -7,7 +7,7 @@ use twox_hash::XxHash3_64;
 use super::{
     ChangeReason,
     history::History,
-    load::{NodeLoad, REQUEST_CPU_SECONDS, TenantLoad},
+    load::{CacheState, NodeLoad, REQUEST_CPU_SECONDS, TenantLoad},
     model::{ClusterModel, NodeModel, Resources},
     shards::ShardModel,
 };
@@ -62,7 +62,10 @@ pub(super) struct LargeObject<'a> {
 /// Nodes are indexes into [`ClusterModel::nodes`].
 pub(super) struct TenantModel<'a> {
     pub load: &'a TenantLoad,
+    /// Its previous roles, without the former owner.
     pub previous: Assignment,
+    /// The host that had cached it as its owner before the present one.
+    previous_owner: Option<HostId>,
     pub reasons: Vec<ChangeReason>,
     pub owner: usize,
     pub planned_owner: usize,
@@ -238,19 +241,37 @@ impl<'a> TenantModel<'a> {
         self.owner != self.planned_owner && nodes[self.planned_owner].accepts_roles
     }
 
+    /// Returns the host that has cached what the present or the next owner lacks. A move names its source
+    /// from the start, so that the target needs no further plan. A failed host is named in case it returns.
+    fn find_former_owner(&self, nodes: &[NodeModel]) -> Option<HostId> {
+        let owner = nodes[self.owner].host;
+        let previous_owner = self.previous_owner.filter(|host| *host != owner);
+        match self.load.cache_state {
+            CacheState::Warm => (self.can_move(nodes) && self.load.has_queries).then_some(owner),
+            CacheState::Warming => previous_owner,
+            // This owner will never be warm, so only a host that gets the tenant back keeps it.
+            CacheState::Uncached => {
+                previous_owner.filter(|host| *host == nodes[self.planned_owner].host)
+            }
+        }
+    }
+
     pub fn create_assignment(&self, nodes: &[NodeModel]) -> Assignment {
         let list_hosts = |indexes: &[usize]| {
             let mut hosts: Vec<_> = indexes.iter().map(|node| nodes[*node].host).collect();
             hosts.sort_unstable();
             hosts
         };
+        let mut readers = list_hosts(&self.readers);
+        let former_owner = self.find_former_owner(nodes).filter(|host| !readers.contains(host));
+        readers.extend(former_owner);
         Assignment {
             owner: nodes[self.owner].host,
             planned_owner: nodes[self.planned_owner].host,
             is_moving: self.can_move(nodes) && !self.is_return_deferred,
             has_queries: self.load.has_queries,
             standby: self.standby.map(|node| nodes[node].host),
-            readers: list_hosts(&self.readers),
+            readers,
             cache_homes: list_hosts(&self.cache_homes),
             object_homes: (self.large_objects.iter())
                 .map(|object| (object.key.to_owned(), nodes[object.home].host))
@@ -258,6 +279,7 @@ impl<'a> TenantModel<'a> {
             shards: self.shards.iter().map(|shard| shard.create_assignment(nodes)).collect(),
             former_roles: self.previous.former_roles.clone(),
             uncached_rank: self.uncached_rank,
+            former_owner,
         }
     }
 }
@@ -285,7 +307,16 @@ pub(super) fn create_tenant_models<'a>(
 
     let create_model = |(load, owner): (&'a TenantLoad, usize)| {
         let previous = previous.find_assignment(&load.name).cloned();
-        let reader_count = previous.as_ref().map_or(0, |assignment| assignment.readers.len());
+        let mut previous = previous.unwrap_or(Assignment::new(nodes[owner].host));
+        // After a takeover or a drain, the planned owner is still the host that the tenant came from.
+        let previous_owner = (previous.take_former_owner())
+            .or(load.is_recently_opened.then_some(previous.planned_owner));
+        // A host that has restarted on an empty disk would only double the downloads.
+        let previous_owner = previous_owner.filter(|host| {
+            let host_load = indexes.get(host).and_then(|node| loads.get(*node));
+            host_load.is_none_or(|host_load| !host_load.cold_tenants.contains(&load.name))
+        });
+        let reader_count = previous.readers.len();
         let request_cores = f64::from(load.request_rate)
             * REQUEST_CPU_SECONDS
             * (1.0 + READER_REQUEST_FRACTION * reader_count as f64);
@@ -304,7 +335,8 @@ pub(super) fn create_tenant_models<'a>(
         let sharded_bytes = if is_sharded { load.sharded_runs.values().sum() } else { 0 };
         let mut tenant = TenantModel {
             load,
-            previous: previous.unwrap_or(Assignment::new(nodes[owner].host)),
+            previous,
+            previous_owner,
             reasons: Vec::new(),
             owner,
             planned_owner: owner,

@@ -1,6 +1,9 @@
 //! Runs the planner against a model of a cluster that carries out each move within one round.
 
+mod budget;
 mod cache_space;
+mod contention;
+mod former_owners;
 mod overload;
 mod shards;
 mod steady_load;
@@ -46,6 +49,18 @@ fn draw_fraction(seeds: [u64; 2]) -> f64 {
     XxHash3_64::oneshot(seeds.map(u64::to_le_bytes).as_flattened()) as f64 / u64::MAX as f64
 }
 
+/// The environment variable `LANTERN_TEST_SEED` selects other noise and another initial placement.
+fn read_seed() -> u64 {
+    std::env::var("LANTERN_TEST_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
+/// Returns the assignment of `tenant` without its former owner, whose role needs no download.
+fn find_lasting_roles(plan: &Plan, tenant: &TenantName) -> Option<Assignment> {
+    let mut assignment = plan.find_assignment(tenant)?.clone();
+    assignment.take_former_owner();
+    Some(assignment)
+}
+
 fn count_used_cores(load: &NodeLoad) -> f64 {
     let cores = load.tenants.iter().map(|tenant| tenant.write_cores + tenant.query_cores);
     f64::from(cores.chain(load.reader_cores.iter().map(|(_, cores)| *cores)).sum::<f32>())
@@ -68,6 +83,7 @@ impl ModelCluster {
                 large_objects: BTreeMap::new(),
                 sharded_runs: BTreeMap::new(),
                 has_queries: true,
+                cache_state: CacheState::Warm,
                 is_recently_opened: false,
                 is_movable: true,
                 request_rate: 0.0,
@@ -81,7 +97,7 @@ impl ModelCluster {
 
     fn get_assignment(&self, index: usize) -> Assignment {
         let (load, owner) = &self.tenants[index];
-        self.plan.find_assignment(&load.name).cloned().unwrap_or(Assignment::new(*owner))
+        find_lasting_roles(&self.plan, &load.name).unwrap_or(Assignment::new(*owner))
     }
 
     fn create_loads(&self) -> Vec<NodeLoad> {
@@ -91,12 +107,16 @@ impl ModelCluster {
                 zone: id.0.checked_rem(self.zone_count).map(|zone| zone.to_string().into()),
                 accepts_roles: true,
                 backlog: self.backlogs.get(&id).copied().unwrap_or_default(),
+                is_starved: false,
+                is_throttled: false,
                 queried_cold_bytes: self.queried_cold_bytes,
+                excess_bytes: 0,
                 core_count: CORE_COUNT,
                 core_speed,
                 cache_bytes: CACHE_BYTES,
                 tenants: Vec::new(),
                 reader_cores: Vec::new(),
+                cold_tenants: BTreeSet::new(),
             };
             (id, load)
         };
@@ -140,7 +160,7 @@ impl ModelCluster {
         let (plan, changes) = self.planner.compute_plan(&self.plan, loads, &self.absent_hosts);
         assert_eq!(self.plan.apply_update(plan.create_update(&self.plan)).as_ref(), Some(&plan));
         for (load, owner) in &mut self.tenants {
-            let Some(next) = plan.find_assignment(&load.name) else { continue };
+            let Some(next) = find_lasting_roles(&plan, &load.name) else { continue };
             assert!(
                 next.standby != Some(next.planned_owner)
                     && !next.readers.contains(&next.planned_owner)
@@ -151,9 +171,9 @@ impl ModelCluster {
                 (index_nodes, assignment.cache_homes.clone())
             };
             counts.role_change_count +=
-                usize::from(self.plan.find_assignment(&load.name).is_some_and(|previous| {
+                usize::from(find_lasting_roles(&self.plan, &load.name).is_some_and(|previous| {
                     previous.planned_owner == next.planned_owner
-                        && list_caches(previous) != list_caches(next)
+                        && list_caches(&previous) != list_caches(&next)
                 }));
             counts.move_count += usize::from(next.is_moving);
             *owner = if next.is_moving { next.planned_owner } else { *owner };

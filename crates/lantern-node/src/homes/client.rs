@@ -2,13 +2,15 @@
 //!
 //! A home downloads a new run about a second after its checkpoint. The owner keeps what it has just
 //! built, so a reader asks the owner for the blocks that it or a home lacks, before it asks the bucket.
-//! After the plan has changed an object's home, the former one is asked first.
+//! After the plan has changed an object's home, the former one is asked first. While a tenant changes its
+//! owner, all other nodes ask the former owner before the owner, and also warm their caches from it.
 //!
 //! A query waits for all homes that it has asked in one poll. So one task sends those messages, and holds the
 //! replies until the last has arrived. The query is then woken once instead of once for each home.
 
 use std::{
     collections::{BTreeMap, HashMap},
+    ops::Range,
     pin::pin,
     sync::Arc,
     thread::ThreadId,
@@ -17,10 +19,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lantern_api::TenantName;
+use lantern_api::{RELEASE_0_5_WRITE_VERSION, TenantName};
 use lantern_bucket::Priority;
 use lantern_cache::{BlockRange, CacheHomes, ObjectHandle};
-use lantern_cluster::{Channel, Cluster, Plan};
+use lantern_cluster::{Channel, Cluster, HostId, Plan};
 use lantern_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
@@ -128,6 +130,18 @@ impl HomeClient {
         Some(Home { tenant, address: peer.address.clone() })
     }
 
+    /// Returns the other node that `tenant` is leaving or has left. A drain precedes the plan, which then
+    /// still has that node as the owner.
+    fn find_former_owner(&self, tenant: &TenantName) -> Option<Home> {
+        let view = self.cluster.get_view();
+        let assignment = view.plan.find_assignment(tenant)?;
+        let is_draining =
+            |host: &HostId| view.find_host(*host).is_some_and(|member| member.report.is_draining);
+        let host = Some(assignment.owner).filter(is_draining).or(assignment.former_owner)?;
+        let peer = view.find_healthy(host).filter(|peer| *peer != self.cluster.get_local())?;
+        Some(Home { tenant: tenant.clone(), address: peer.address.clone() })
+    }
+
     /// Returns the owner of `tenant`, if this node is one of its readers or holders, or was a reader in
     /// `former_plan`.
     fn find_remote_owner(&self, former_plan: &Plan, tenant: &TenantName) -> Option<Home> {
@@ -140,6 +154,14 @@ impl HomeClient {
         let mut hosts = assignment.iterate_holders().chain(readers);
         (owner != local && hosts.any(|host| host == local.into()))
             .then(|| Home { tenant: tenant.clone(), address: owner.address.clone() })
+    }
+
+    /// Returns the nodes to ask for the blocks of `tenant` that no home has, in that order.
+    fn list_owners(&self, former_plan: &Plan, tenant: &TenantName) -> Vec<Home> {
+        let owners = [self.find_former_owner(tenant), self.find_remote_owner(former_plan, tenant)];
+        let mut owners = Vec::from_iter(owners.into_iter().flatten());
+        owners.dedup();
+        owners
     }
 
     async fn send_batches(self, channel: Channel, batches: BTreeMap<Home, Batch>) {
@@ -172,11 +194,13 @@ impl HomeClient {
         misses.extend(
             join_all(former_batches.into_iter().map(request_former)).await.into_iter().flatten(),
         );
-        if !misses.is_empty()
-            && let Some(owner) = self.find_remote_owner(&former_plan, &home.tenant)
-            && owner != home
-        {
-            self.request_batch(&owner, channel, misses, replies).await;
+        if misses.is_empty() {
+            return;
+        }
+        for owner in self.list_owners(&former_plan, &home.tenant) {
+            if owner != home && !misses.is_empty() {
+                misses = self.request_batch(&owner, channel, misses, replies).await;
+            }
         }
     }
 
@@ -231,8 +255,9 @@ impl CacheHomes for HomeClient {
                 .or_else(|| self.find_former_home(&self.update_former_plan(), key)),
             false => self.find_remote_holder(key),
         };
-        let find_owner =
-            || self.find_remote_owner(&self.update_former_plan(), &parse_run_tenant(key)?);
+        let find_owner = || {
+            self.list_owners(&self.update_former_plan(), &parse_run_tenant(key)?).into_iter().next()
+        };
         let Some(home) = home.or_else(find_owner) else { return receiver };
         let request = BlockRequest::new(object, ranges);
         if priority > Priority::Query || request.count_bytes() > MAX_QUERY_READ_BYTES {
@@ -250,6 +275,27 @@ impl CacheHomes for HomeClient {
             self.runtime.call_after_poll(move || {
                 let batches = client.batches.lock().remove(&thread_id).unwrap_or_default();
                 client.spawn_batches(Channel::QueryBlocks, batches);
+            });
+        }
+        receiver
+    }
+
+    fn request_range(&self, object: &ObjectHandle, range: Range<u64>) -> oneshot::Receiver<Bytes> {
+        let (sender, receiver) = oneshot::channel();
+        if self.cluster.get_write_version() >= RELEASE_0_5_WRITE_VERSION
+            && let Some(tenant) = parse_run_tenant(object.get_key())
+            && let Some(Home { tenant, address }) = self.find_former_owner(&tenant)
+            && let Ok(length) = u32::try_from(range.end - range.start)
+        {
+            let request = BlockRequest::new(object, &[BlockRange { offset: range.start, length }]);
+            let cluster = self.cluster.clone();
+            self.runtime.spawn_on(Pool::Io, async move {
+                let message = Message::ReadRange { tenant, request };
+                let reply = cluster.send_message(&address, Channel::BulkBlocks, &message, &[]);
+                if let Ok(Ok((true, bytes))) = timeout(REPLY_TIMEOUT, reply).await {
+                    // The download may have been cancelled.
+                    drop(sender.send(bytes));
+                }
             });
         }
         receiver

@@ -1,5 +1,6 @@
 //! Carries payload blocks between the nodes that execute a large tenant's reads and its cache homes.
 //! If the tenant has shards, their holders are the homes of its index blocks.
+//! A tenant's former owner is the home of whatever its new owner lacks.
 //! The cache decides when to ask and verifies the reply, and `placement` keeps the homes warm.
 
 mod client;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use lantern_api::TenantName;
-use lantern_cluster::{Channel, Envelope};
+use lantern_cluster::{Channel, CpuBacklog, Envelope};
 use lantern_scheduler::{Class, TaskSize, TenantKey, WorkContext, attach_guard};
 use lantern_threshold::Threshold;
 
@@ -67,6 +67,34 @@ impl HomeServer {
                 .map(|(object, ranges)| cache.read_stored_blocks(object, ranges));
             encode_reply(join_all(reads).await)
         };
+        cpu.spawn(context, TaskSize::Short, read).abort_on_drop().await
+    }
+
+    /// Returns the reply to [`Message::ReadRange`](crate::message::Message::ReadRange), whose `request`
+    /// has one range. It takes the tenant's shares as [`Self::read_blocks`] does. While checkpoints lag,
+    /// it is a miss, since the bucket sends a range with one request.
+    pub async fn read_range(
+        &self,
+        envelope: Envelope,
+        tenant: TenantName,
+        request: BlockRequest,
+    ) -> Bytes {
+        let account = self.admission.open_request_account(&tenant);
+        let reservation = account.reserve_bytes(2 * request.count_bytes());
+        let (object, ranges) = request.into_parts();
+        let has_lag = self.admission.get_work_backlog() == CpuBacklog::Checkpoints;
+        let (Ok(reservation), &[range], false) = (reservation, &ranges[..], has_lag) else {
+            return envelope.encode_message(&false, &[]);
+        };
+        let cache = self.context.cache.clone();
+        let read = async move {
+            let end = range.offset.saturating_add(range.length.into());
+            let bytes = cache.read_stored_range(object, range.offset..end).await;
+            let reply = envelope.encode_message(&bytes.is_some(), &bytes.unwrap_or_default());
+            attach_guard(reply, reservation)
+        };
+        let context = WorkContext::new(Class::Merge, TenantKey::from_name(tenant.as_str()));
+        let cpu = self.context.tenant_context.get_cpu_scheduler();
         cpu.spawn(context, TaskSize::Short, read).abort_on_drop().await
     }
 }

@@ -97,9 +97,9 @@ impl Placement {
                 .or(view.choose_home(open.name.as_str()));
             let mut target = (target.filter(|_| is_active))
                 .map(|peer| self.choose_drain_target(&open, peer, &view, spare_cores));
-            let max_wait = warming_deadline.saturating_sub(now);
             if let Some(peer) = &target
-                && self.prepare_target(&open, peer, max_wait).await == MoveReadiness::Declined
+                && self.prepare_target(&open, peer, warming_deadline, || false).await
+                    == MoveReadiness::Declined
             {
                 target = None;
             }

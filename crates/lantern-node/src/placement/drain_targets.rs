@@ -6,7 +6,10 @@ use futures::future::join_all;
 use lantern_cluster::{ClusterView, CpuUsage, HostId, MAX_SMALL_TENANT_BYTES, Peer};
 use parking_lot::Mutex;
 
-use super::Placement;
+use super::{
+    Placement,
+    load_reports::{LoadReply, REPORT_TIMEOUT},
+};
 use crate::ownership::OpenTenant;
 
 /// The spare cores that each other node has reported, less those of the tenants that it has been given.
@@ -19,8 +22,11 @@ impl Placement {
             .members
             .iter()
             .filter(|member| member.is_available() && member.peer != *self.context.get_local());
-        let reports = join_all(others.map(|member| self.fetch_load_report(&member.peer))).await;
-        let loads = reports.into_iter().flatten().map(|report| report.load);
+        let requests = others.map(|member| self.request_load(&member.peer, REPORT_TIMEOUT));
+        let loads = join_all(requests).await.into_iter().filter_map(|reply| match reply {
+            LoadReply::Report(report) => Some(report.load),
+            LoadReply::Absent | LoadReply::Lost => None,
+        });
         SpareCores(Mutex::new(loads.map(|load| (load.host, load.count_spare_cores())).collect()))
     }
 

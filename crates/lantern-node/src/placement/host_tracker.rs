@@ -9,7 +9,7 @@ use lantern_cluster::{ClusterView, HostId, NodeLoad, Plan};
 
 /// A host keeps its roles for this long without reporting its load. That covers a restart, which
 /// is much cheaper to wait for than its cache is to download elsewhere.
-const MAX_ABSENCE: Duration = Duration::from_secs(50);
+pub(super) const MAX_ABSENCE: Duration = Duration::from_secs(50);
 
 /// A host that fails twice within this time gets no new role or tenant for as long.
 const FLAPPING_INTERVAL: Duration = Duration::from_secs(120);
@@ -61,10 +61,5 @@ impl HostTracker {
             now < *self.absence_start_times.entry(*host).or_insert(now) + MAX_ABSENCE
         });
         hosts
-    }
-
-    /// Call when another node plans, since hosts may then return unseen.
-    pub fn clear_absences(&mut self) {
-        self.absence_start_times.clear();
     }
 }

@@ -1,6 +1,6 @@
 //! Gives the planner its input, and carries out its plan.
 //!
-//! Every node measures its load (`load_meter`). One of them collects all loads, computes the plan
+//! Every node measures its load (`load_meter`). One of them collects the `load_reports`, computes the plan
 //! and sends it to the others (`planning`). Owners then hand tenants over (`moves`, `drain`), and
 //! every node follows the `checkpoints` and `merge_outputs` of the tenants for which it has a role,
 //! derives its `cache_contents` from them, downloads those that fit (`cache_selection`, `warming`) and drops all others (`purging`).
@@ -12,6 +12,7 @@ mod drain;
 mod drain_targets;
 mod host_tracker;
 mod load_meter;
+mod load_reports;
 mod merge_outputs;
 mod moves;
 mod plan_store;

@@ -1,4 +1,7 @@
-//! Hands a tenant to another node, which first warms its cache while the tenant still serves.
+//! Hands a tenant to another node, which warms its cache from this one.
+//!
+//! The target normally warms first, while the tenant still serves here. An overloaded node hands over the
+//! log at once instead. The plan keeps it as a reader until the target is warm.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -7,7 +10,7 @@ use lantern_api::TenantName;
 use lantern_cluster::{CpuBacklog, Peer};
 use lantern_runtime::Pool;
 use lantern_scheduler::{Class, run_in_class};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{
     MAX_HANDOVER_COUNT, MAX_URGENT_HANDOVER_COUNT, MIN_RESIDENCE_TIME, MoveState, Placement,
@@ -36,15 +39,6 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A move is abandoned if its release is not prepared in this time, which is below [`ARRIVAL_TIMEOUT`].
 const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// A node whose checkpoints lag waits no longer than this for a target's cache.
-const URGENT_WARMING_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Replaces [`WARMING_TIMEOUT`] on a node whose requests wait for its cores.
-const BACKLOG_WARMING_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A move that waits for its target's cache checks this often whether the node has become overloaded.
-const OVERLOAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Placement {
     /// Starts each move of the plan that has not been started yet.
@@ -82,14 +76,9 @@ impl Placement {
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
         };
+        let deadline = self.context.runtime.now() + WARMING_TIMEOUT + download_time;
         let readiness = match is_planned() {
-            true => tokio::select! {
-                biased;
-                readiness = self.prepare_target(&open, &target, WARMING_TIMEOUT + download_time) => readiness,
-                () = self.wait_for_overload_timeout(download_time) => {
-                    MoveReadiness::Incomplete { is_downloading: true, missing_bytes: u64::MAX }
-                }
-            },
+            true => self.prepare_target(&open, &target, deadline, || self.is_overloaded()).await,
             false => MoveReadiness::Declined,
         };
         let is_prepared = match readiness {
@@ -126,19 +115,6 @@ impl Placement {
         };
     }
 
-    /// Completes once an overloaded node should stop waiting for a target that needs `download_time`.
-    async fn wait_for_overload_timeout(&self, download_time: Duration) {
-        let start_time = self.context.runtime.now();
-        let get_timeout = || match self.admission.get_overload() {
-            CpuBacklog::Checkpoints => URGENT_WARMING_TIMEOUT,
-            CpuBacklog::Requests => BACKLOG_WARMING_TIMEOUT + download_time,
-            CpuBacklog::None => Duration::MAX,
-        };
-        while self.context.runtime.now().saturating_sub(start_time) < get_timeout() {
-            sleep(OVERLOAD_CHECK_INTERVAL).await;
-        }
-    }
-
     fn is_overloaded(&self) -> bool {
         self.admission.get_overload() != CpuBacklog::None
     }
@@ -147,15 +123,15 @@ impl Placement {
         self.admission.get_cpu_backlog() != CpuBacklog::None
     }
 
-    /// Has `target` warm its cache, for about `max_wait` at most: first with the present
-    /// checkpoint, and then with the runs that have been written meanwhile.
+    /// Has `target` warm its cache, until about `deadline` or until the move `is_urgent`: first with the
+    /// present checkpoint, and then with the runs that have been written meanwhile.
     pub(super) async fn prepare_target(
         &self,
         open: &OpenTenant,
         target: &Peer,
-        max_wait: Duration,
+        deadline: Duration,
+        is_urgent: impl Fn() -> bool,
     ) -> MoveReadiness {
-        let deadline = self.context.runtime.now() + max_wait;
         let announce_checkpoint = async || loop {
             let remaining_time = deadline.saturating_sub(self.context.runtime.now());
             let message = Message::PrepareMove {
@@ -178,6 +154,7 @@ impl Placement {
             };
             if !matches!(readiness, MoveReadiness::Incomplete { is_downloading: true, .. })
                 || self.context.runtime.now() >= deadline
+                || is_urgent()
             {
                 break (readiness, state);
             }

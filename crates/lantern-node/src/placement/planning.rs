@@ -6,25 +6,40 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use bytes::Bytes;
+use lantern_api::TenantName;
 use lantern_cluster::{
-    ChangeReason, ClusterView, CpuUsage, Health, LARGE_OBJECT_DIVISOR, NodeId, NodeLoad, Peer,
-    Plan, PlanUpdate, Planner, RoleChange, TenantLoad, select_sharded_runs,
+    CacheState, ChangeReason, ClusterView, CpuBacklog, CpuUsage, Health, LARGE_OBJECT_DIVISOR,
+    NodeId, NodeLoad, Peer, Plan, PlanUpdate, Planner, RoleChange, TenantLoad, select_sharded_runs,
 };
 use lantern_encoding::Encoding;
 use lantern_runtime::Pool;
 use tokio::time::{sleep, timeout};
 
-use super::{Placement, host_tracker::HostTracker, load_meter::SAMPLE_INTERVAL, plan_store};
+use super::{
+    Placement,
+    host_tracker::HostTracker,
+    load_meter::SAMPLE_INTERVAL,
+    load_reports::{LoadReports, MAX_REPORT_AGE, MemberReport},
+    plan_store,
+};
 use crate::{
     message::{LoadReport, Message},
     ownership::OpenTenant,
 };
 
-const ROUND_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A member that does not answer in this time counts as absent.
-const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// An owner is warm if it lacks less than a tenant's bytes divided by this number, such as the latest run.
+const COLD_TENANT_DIVISOR: u64 = 16;
+
+/// What the planning node keeps between its rounds.
+#[derive(Default)]
+struct PlanningState {
+    planner: Planner,
+    hosts: HostTracker,
+    reports: LoadReports,
+}
 
 impl Placement {
     pub async fn run_sampling(self: Arc<Self>) {
@@ -51,15 +66,14 @@ impl Placement {
         let context = &self.context;
         plan_store::load_plan(context).await;
         context.runtime.spawn_critical(Pool::Write, plan_store::run_plan_uploads(context.clone()));
-        let (mut planner, mut hosts) = (Planner::default(), HostTracker::default());
+        let mut state = PlanningState::default();
         loop {
             sleep(ROUND_INTERVAL).await;
             let view = context.cluster.get_view();
             if view.choose_planner() == Some(context.get_local()) {
-                self.run_round(&view, &mut planner, &mut hosts).await;
+                self.run_round(&view, &mut state).await;
             } else {
-                planner = Planner::default();
-                hosts.clear_absences();
+                state = PlanningState::default();
             }
         }
     }
@@ -79,63 +93,72 @@ impl Placement {
         }
     }
 
-    async fn run_round(
-        self: &Arc<Self>,
-        view: &ClusterView,
-        planner: &mut Planner,
-        hosts: &mut HostTracker,
-    ) {
+    async fn run_round(self: &Arc<Self>, view: &ClusterView, state: &mut PlanningState) {
         let members = view.members.iter().filter(|member| member.health != Health::Failed);
-        let peers: Vec<_> = members.map(|member| &member.peer).collect();
-        let reports = join_all(peers.iter().map(|peer| self.fetch_load_report(peer))).await;
-        let (mut loads, mut receivers) = (Vec::new(), Vec::new());
-        let flapping_hosts: BTreeSet<_> =
-            reports.iter().flatten().flat_map(|report| &report.flapping_hosts).copied().collect();
-        for (peer, report) in peers.into_iter().zip(reports) {
-            let Some(LoadReport { load, plan_checksum, .. }) = report else { continue };
-            receivers.push((peer, plan_checksum));
-            let is_slow = view.find_member(peer.id).is_some_and(|member| member.is_slow);
-            let accepts_roles = !is_slow && !flapping_hosts.contains(&load.host);
-            loads.push(NodeLoad { accepts_roles, ..load });
-        }
-        if loads.is_empty() {
+        let peers = Vec::from_iter(members.map(|member| &member.peer));
+        let reports = state.reports.collect_reports(self, &peers).await;
+        if reports.is_empty() {
             return;
         }
+        // A host that may fail again is a smaller risk than a node that is about to refuse commits.
+        let are_commits_at_risk =
+            reports.iter().any(|member| member.report.load.backlog == CpuBacklog::Checkpoints);
+        let flapping_hosts = reports.iter().flat_map(|member| &member.report.flapping_hosts);
+        let excluded_hosts =
+            BTreeSet::from_iter(flapping_hosts.copied().filter(|_| !are_commits_at_risk));
+        let mut loads = Vec::new();
+        let mut receivers = Vec::new();
+        for MemberReport { peer, report, is_late } in reports {
+            let is_slow = view.find_member(peer.id).is_some_and(|member| member.is_slow);
+            loads.push(NodeLoad {
+                accepts_roles: !is_slow && !excluded_hosts.contains(&report.load.host),
+                is_starved: report.load.is_starved || is_late,
+                ..report.load
+            });
+            if !is_late && peer != *self.context.get_local() {
+                receivers.push((peer, report.plan_checksum));
+            }
+        }
 
-        let absent_hosts = hosts.list_absent_hosts(&view.plan, &loads, self.context.runtime.now());
-        let (plan, changes) = planner.compute_plan(&view.plan, &loads, &absent_hosts);
+        let now = self.context.runtime.now();
+        let absent_hosts = state.hosts.list_absent_hosts(&view.plan, &loads, now);
+        let (plan, changes) = state.planner.compute_plan(&view.plan, &loads, &absent_hosts);
         changes.iter().for_each(|change| self.record_change(change));
         let plan = Arc::new(plan);
         self.context.cluster.set_plan(plan.clone());
-        let local = self.context.get_local();
-        receivers.retain(|(peer, checksum)| *peer != local && *checksum != plan.get_checksum());
-        let encode_update =
-            |base: &Plan| Encoding::Tagged.encode_value(&[], &plan.create_update(base), &[]);
-        let (changes, complete_plan) = (OnceLock::new(), OnceLock::new());
-        let message = Message::UpdatePlan { planner: local.id };
-        let calls = receivers.iter().map(|(peer, checksum)| {
-            let body = match *checksum == view.plan.get_checksum() {
-                true => changes.get_or_init(|| encode_update(&view.plan)),
-                false => complete_plan.get_or_init(|| encode_update(&Plan::default())),
-            };
-            timeout(MESSAGE_TIMEOUT, self.context.call_peer::<()>(peer, &message, body))
-        });
-        // The next report of a member that has missed the update shows that.
-        join_all(calls.collect::<Vec<_>>()).await;
+        self.send_plan(&plan, &view.plan, receivers);
         self.start_planned_moves();
+    }
+
+    /// Sends `plan` to each of `receivers` whose plan has another checksum. It waits for no reply: the next
+    /// report of a member that has missed the update shows that.
+    fn send_plan(&self, plan: &Plan, previous: &Plan, receivers: Vec<(Peer, u64)>) {
+        let encode_update = |base: &Plan| {
+            Bytes::from(Encoding::Tagged.encode_value(&[], &plan.create_update(base), &[]))
+        };
+        let changes = OnceLock::new();
+        let complete_plan = OnceLock::new();
+        for (peer, checksum) in receivers {
+            let body = match checksum {
+                _ if checksum == plan.get_checksum() => continue,
+                _ if checksum == previous.get_checksum() => {
+                    changes.get_or_init(|| encode_update(previous)).clone()
+                }
+                _ => complete_plan.get_or_init(|| encode_update(&Plan::default())).clone(),
+            };
+            let context = self.context.clone();
+            self.context.runtime.spawn(async move {
+                let message = Message::UpdatePlan { planner: context.get_local().id };
+                drop(
+                    timeout(MAX_REPORT_AGE, context.call_peer::<()>(&peer, &message, &body)).await,
+                );
+            });
+        }
     }
 
     fn record_change(&self, (tenant, reason): &RoleChange) {
         self.context.counters.role_changes[*reason as usize].increment();
         tracing::info!(%tenant, reason = ChangeReason::NAMES[*reason as usize], "changed a role");
-    }
-
-    pub(super) async fn fetch_load_report(&self, peer: &Peer) -> Option<LoadReport> {
-        if peer == self.context.get_local() {
-            return self.create_load_report();
-        }
-        let call = self.context.call_peer(peer, &Message::GetLoad, &[]);
-        timeout(MESSAGE_TIMEOUT, call).await.ok()?.ok()?.0
     }
 
     /// Adopts the [`PlanUpdate`] in `body`, if `planner` is the planning node in this node's view.
@@ -162,6 +185,8 @@ impl Placement {
                 assignment.readers.contains(&host) && !self.ownership.contains_tenant(tenant)
             })
             .map(|(tenant, _)| (tenant.clone(), self.load_meter.get_tenant_load(tenant)[1]));
+        let backlog = self.admission.get_work_backlog();
+        let queried_cold_bytes = self.warming_status.borrow().queried_cold_bytes;
         let load = NodeLoad {
             host,
             zone: self.context.options.cluster.zone.clone(),
@@ -169,10 +194,15 @@ impl Placement {
             core_count: self.measure_cpu_usage().available_cores,
             core_speed: self.load_meter.find_core_speed()?,
             cache_bytes: self.context.cache.get_capacity(),
-            backlog: self.admission.get_overload(),
-            queried_cold_bytes: self.warming_status.borrow().queried_cold_bytes,
+            backlog,
+            is_starved: self.context.runtime.is_starved()
+                || backlog != self.admission.get_overload(),
+            is_throttled: self.context.cache.get_bucket().are_reads_scarce(),
+            queried_cold_bytes,
+            excess_bytes: self.get_excess_bytes(),
             tenants: tenants.iter().map(|open| self.measure_tenant(open, &view)).collect(),
             reader_cores: reader_cores.collect(),
+            cold_tenants: self.list_cold_tenants(&view),
         };
         let flapping_hosts =
             self.host_failures.lock().list_flapping_hosts(self.context.runtime.now());
@@ -181,6 +211,30 @@ impl Placement {
 
     pub fn measure_cpu_usage(&self) -> CpuUsage {
         self.load_meter.measure_cpu_usage()
+    }
+
+    /// See [`NodeLoad::cold_tenants`].
+    fn list_cold_tenants(&self, view: &ClusterView) -> BTreeSet<TenantName> {
+        let host = self.context.get_host();
+        let is_cold = |tenant: &TenantName| {
+            let missing_bytes = self.warming_status.borrow().get_missing_bytes(tenant);
+            let checkpoint = self.checkpoints.find_checkpoint(tenant);
+            checkpoint.is_some_and(|known| 2 * missing_bytes > known.count_bytes().iter().sum())
+        };
+        (view.plan.iterate_host_assignments(host))
+            .filter(|(_, roles)| roles.former_owner == Some(host) || roles.planned_owner == host)
+            .filter(|(tenant, _)| is_cold(tenant))
+            .map(|(tenant, _)| tenant.clone())
+            .collect()
+    }
+
+    fn get_cache_state(&self, tenant: &TenantName, tenant_bytes: u64) -> CacheState {
+        let status = self.warming_status.borrow();
+        match status.get_missing_bytes(tenant) <= tenant_bytes / COLD_TENANT_DIVISOR {
+            true => CacheState::Warm,
+            false if status.pending_tenants.contains(tenant) => CacheState::Warming,
+            false => CacheState::Uncached,
+        }
     }
 
     fn measure_tenant(&self, open: &OpenTenant, view: &ClusterView) -> TenantLoad {
@@ -216,6 +270,7 @@ impl Placement {
             large_objects,
             sharded_runs,
             has_queries,
+            cache_state: self.get_cache_state(&open.name, index_bytes + payload_bytes),
             is_recently_opened: self.is_recently_opened(open),
             is_movable: self.is_movable(open),
         }

@@ -52,6 +52,9 @@ pub(super) struct ReaderLink {
     peer: Peer,
     availability: Mutex<Availability>,
     pending_query_count: AtomicUsize,
+    /// Falls to `pending_query_count` when the reader refuses a query, and rises by one with each answer.
+    /// Otherwise every waiting query would repeat its hedge, and each refusal costs both nodes CPU time.
+    max_query_count: AtomicUsize,
     /// Of its answered queries: the seconds that each took, and `pending_query_count` when it was sent.
     answer_averages: Mutex<[MovingAverage; 2]>,
     last_answer_time: Mutex<Duration>,
@@ -73,6 +76,7 @@ impl ReaderLink {
             peer,
             availability: Mutex::default(),
             pending_query_count: 0.into(),
+            max_query_count: (usize::MAX / 2).into(),
             answer_averages: Mutex::default(),
             last_answer_time: Mutex::default(),
             lag_record_count: 0.into(),
@@ -88,7 +92,9 @@ impl ReaderLink {
         let is_full = query_count
             >= MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count()
             && query_count as f64 * latency >= MAX_QUEUE_TIME.as_secs_f64() * queue_length;
-        ((availability.start_time..availability.end_time).contains(&now) && (is_hedge || !is_full))
+        let has_free_slot =
+            query_count < self.max_query_count.load(Relaxed) && (is_hedge || !is_full);
+        ((availability.start_time..availability.end_time).contains(&now) && has_free_slot)
             .then_some(query_count)
     }
 
@@ -174,6 +180,7 @@ impl ReaderLink {
             Ok((Ok(()), response)) => {
                 let now = self.context.runtime.now();
                 *self.last_answer_time.lock() = now;
+                self.max_query_count.fetch_add(1, Relaxed);
                 let [mean_latency, mean_length] = &mut *self.answer_averages.lock();
                 mean_latency
                     .add_sample(now.saturating_sub(start_time).as_secs_f64(), RATE_SAMPLE_COUNT);
@@ -184,8 +191,13 @@ impl ReaderLink {
             Err(TransportError::MemoryRefused { .. }) => ReaderRefusal::Overloaded,
             Err(_) => ReaderRefusal::NotReady,
         };
-        if refusal == ReaderRefusal::NotReady {
-            self.suspend_queries();
+        match refusal {
+            ReaderRefusal::NotReady => self.suspend_queries(),
+            ReaderRefusal::Overloaded => {
+                let other_count = self.pending_query_count.load(Relaxed) - 1;
+                self.max_query_count.store(other_count.max(1), Relaxed);
+            }
+            ReaderRefusal::NeedsOwner => {}
         }
         Err(refusal)
     }

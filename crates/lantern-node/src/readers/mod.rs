@@ -3,6 +3,8 @@
 //! Every query reaches the owner, which fixes its position and proves that it is fresh. Only its
 //! execution moves, to the node with the least unfinished work for the tenant. If that node refuses
 //! or is slow, the next one runs the query, so a reader can delay a query, but cannot fail it.
+//!
+//! The plan makes a former owner a reader while the new one is cold. The owner then comes last.
 
 mod attempts;
 mod link;
@@ -13,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{Epoch, QueryRequest, TenantName};
-use lantern_cluster::Peer;
+use lantern_cluster::{ClusterView, HostId, Peer};
 use lantern_tenant::{Tenant, TenantError};
 use parking_lot::Mutex;
 
@@ -64,18 +66,33 @@ impl QueryDispatcher {
             .unwrap_or(0)
     }
 
+    /// Iterates over the other nodes that should execute the queries of `tenant`. The plan of a move names
+    /// its source in advance, which is needed only once a later plan has found this node cold.
+    fn iterate_readers<'a>(
+        &self,
+        view: &'a ClusterView,
+        tenant: &TenantName,
+    ) -> impl Iterator<Item = &'a Peer> + Clone + use<'a> {
+        let local_id = self.context.get_local().id;
+        let assignment = view.plan.find_assignment(tenant);
+        let move_source = (assignment.filter(|roles| roles.owner != self.context.get_host()))
+            .and_then(|roles| roles.former_owner);
+        // While this node drains, and after a takeover, the view may name it as a reader.
+        (view.iterate_readers(tenant))
+            .filter(move |peer| peer.id != local_id && Some(HostId::from(*peer)) != move_source)
+    }
+
     /// Starts a link to each reader in the plan that has none. Returns `None` if the plan has no reader.
     fn connect_readers(self: &Arc<Self>, tenant: &Tenant) -> Option<Arc<Mutex<ReaderSet>>> {
         let view = self.context.cluster.get_view();
-        let mut peers = view
-            .iterate_readers(tenant.get_log().get_tenant())
-            // While this node drains, and after a takeover, the view may name it as a reader.
-            .filter(|peer| peer.id != self.context.get_local().id)
-            .peekable();
+        let name = tenant.get_log().get_tenant();
+        let mut peers = self.iterate_readers(&view, name).peekable();
         peers.peek()?;
         let mut sets = self.sets.lock();
         let set = sets.entry(create_key(tenant)).or_default();
         let mut locked_set = set.lock();
+        let former_owner = view.plan.find_assignment(name).and_then(|roles| roles.former_owner);
+        locked_set.is_owner_cold = peers.clone().any(|peer| Some(peer.into()) == former_owner);
         peers.for_each(|peer| locked_set.add_link(peer.id, || self.start_link(tenant, peer)));
         Some(set.clone())
     }
@@ -103,16 +120,15 @@ impl QueryDispatcher {
     /// `planned_time` is when it was last in the plan.
     fn is_reader_needed(&self, key: &SetKey, reader: &Peer, planned_time: &mut Duration) -> bool {
         let (view, now) = (self.context.cluster.get_view(), self.context.runtime.now());
-        if view.iterate_readers(&key.0).any(|peer| peer.id == reader.id) {
+        if self.iterate_readers(&view, &key.0).any(|peer| peer.id == reader.id) {
             *planned_time = now;
             return true;
         }
         let Some(set) = self.sets.lock().get(key).cloned() else { return false };
-        let (set, local_id) = (set.lock(), self.context.get_local().id);
+        let set = set.lock();
         now < *planned_time + MAX_REPLACEMENT_TIME
             && view.find_healthy(reader.into()) == Some(reader)
             && set.is_serving(reader.id, now)
-            && (view.iterate_readers(&key.0))
-                .any(|peer| peer.id != local_id && !set.is_serving(peer.id, now))
+            && self.iterate_readers(&view, &key.0).any(|peer| !set.is_serving(peer.id, now))
     }
 }

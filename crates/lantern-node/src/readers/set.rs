@@ -27,6 +27,8 @@ pub(super) struct ReaderSet {
     mean_latency: Duration,
     /// Rotates the choice among equally loaded readers.
     choice_count: usize,
+    /// Whether the owner's cache is cold, so that it gets only the queries that no reader takes.
+    pub is_owner_cold: bool,
 }
 
 impl ReaderSet {
@@ -67,6 +69,7 @@ impl ReaderSet {
         let mut readers: Vec<_> = readers.collect();
         let offset = self.choice_count.checked_rem(readers.len()).unwrap_or(0);
         readers.rotate_left(offset);
+        let owner_load = if self.is_owner_cold { usize::MAX } else { owner_load };
         (readers.into_iter().chain([(owner_load, Target::Owner)]))
             .filter(|(_, target)| !excluded.contains(target))
             .min_by_key(|(load, target)| (*load, *load == 0 && *target != Target::Owner))

@@ -1,5 +1,8 @@
 //! Planned moves, drains and the tail bound under load.
 
+mod former_owners;
+mod starvation;
+
 use std::time::Duration;
 
 use futures::future::join_all;

@@ -191,6 +191,22 @@ async fn burst_that_waits_on_the_owner_moves_to_the_readers_when_they_return() {
 }
 
 #[lantern_virtual_time::test]
+async fn overloaded_readers_get_few_queries_that_they_refuse() {
+    let tenant = HotTenant::start(3).await;
+    let count_fallbacks = || tenant.cluster.get_metrics(tenant.owner).reader_fallbacks_total;
+    // The readers lose three quarters of their speed, so the three nodes execute 150 queries a second.
+    for reader in tenant.list_other_nodes() {
+        tenant.cluster.get_node(reader).process.set_poll_time(4 * POLL_TIME);
+    }
+    let previous_count = count_fallbacks();
+    let failure_count = tenant.send_bursts(1, Duration::from_millis(2), 5000).await;
+    let fallback_count = count_fallbacks() - previous_count;
+    println!("{fallback_count} fallbacks, {failure_count} failed queries");
+    assert!(failure_count < 3600, "{failure_count}");
+    assert!(fallback_count < 1000, "{fallback_count}");
+}
+
+#[lantern_virtual_time::test]
 async fn replaced_reader_serves_until_its_replacement_has_the_index() {
     for (stalled_classes, is_replaced) in [(&[Class::Warming][..], false), (&[], true)] {
         let mut options = create_options(Layout::Shared);

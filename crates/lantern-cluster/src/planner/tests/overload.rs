@@ -4,18 +4,18 @@ use super::*;
 
 impl ModelCluster {
     /// Returns a cluster that has run a steady load for long enough to fill its averages.
-    fn start_steady(traffic: f64) -> Self {
+    pub(super) fn start_steady(traffic: f64) -> Self {
         let mut cluster = Self { zone_count: 3, ..Self::new(traffic) };
         cluster.run_rounds(150);
         cluster
     }
 
-    fn count_tenants(&self, host: HostId) -> usize {
+    pub(super) fn count_tenants(&self, host: HostId) -> usize {
         self.tenants.iter().filter(|(_, owner)| *owner == host).count()
     }
 
     /// Removes `hosts`, whose tenants go to their standbys.
-    fn fail_hosts(&mut self, hosts: &BTreeSet<HostId>) {
+    pub(super) fn fail_hosts(&mut self, hosts: &BTreeSet<HostId>) {
         self.nodes.retain(|host, _| !hosts.contains(host));
         for (load, owner) in self.tenants.iter_mut().filter(|(_, owner)| hosts.contains(owner)) {
             *owner = self.plan.find_assignment(&load.name).unwrap().standby.unwrap();
@@ -92,6 +92,7 @@ fn cold_node_with_a_backlog_sheds_tenants_to_idle_nodes_that_are_cold_too() {
     let host = cluster.tenants[2999].1;
     let tenant_count = cluster.count_tenants(host);
     cluster.queried_cold_bytes = CACHE_BYTES / 5;
+    cluster.tenants.iter_mut().for_each(|(load, _)| load.cache_state = CacheState::Warming);
     cluster.backlogs.insert(host, CpuBacklog::Requests);
     cluster.run_rounds(3);
     assert!(cluster.count_tenants(host) < tenant_count);

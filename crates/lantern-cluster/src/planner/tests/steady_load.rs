@@ -185,8 +185,3 @@ fn light_load_on_contended_machines_moves_tenants_only_off_saturated_nodes() {
     assert_eq!(churn.counts_by_reason.get("cpu_imbalance"), None, "{churn:?}");
     assert!(churn.count_changes() <= 10 * MINUTE_COUNT, "{churn:?}");
 }
-
-/// The environment variable `LANTERN_TEST_SEED` selects other noise and another initial placement.
-fn read_seed() -> u64 {
-    std::env::var("LANTERN_TEST_SEED").map_or(1, |seed| seed.parse().unwrap())
-}
