@@ -47,6 +47,8 @@ The times are the bucket's, and an entry from the far future counts as expired, 
 Two cases bypass the budget. A node without any successful request serves nobody. A node that has already dropped its tenants has none to keep; the prototype lacked this rule, and failed the existing test of that case.
 The time without a success is now counted in the node's own samples, like the stall. Otherwise a node that had stalled and then paused for 3 s would report a complete loss of the bucket.
 
+A deferred node must not be a successor. If only its large uploads hang, it does not count as slow, and a test showed it taking a crashed node's tenants into its stalled log.
+
 The price: a second partial failure within two minutes keeps its tenants waiting until the period ends, and so do partial failures of most nodes at once, for as long as they last.
 
 ## Starvation
@@ -62,7 +64,7 @@ The signal is a timer of 50 ms that is late by as much. Admission sampled that t
 
 With two of six hosts losing 60% of their time and pausing for 2 to 4 s, 4 of 4 seeds had a false verdict before, and none has now. Under the whole fault `contended`, only the crashed node fails in 3 of 3 seeds,
 and the slowest commit takes 5.3 to 8.2 s, against 15 to 25 s with 0.4.1's detector. A host that is starved all the time never finds its link slow, so its tail is not paced.
-A first pause that precedes any late timer is still a failure, since it cannot be told from a power loss. One of 16 seeds began with one, as far as I can tell.
+A first pause that precedes any late timer is still a failure, since it cannot be told from a power loss. One of 16 seeds had such a verdict, and has none when 3 s of short bursts precede the same pauses.
 
 Two existing tests corrected my first version. With 2 minutes after a failure, a second partition 42 s later took 6.0 s instead of under 5 s. And in a cluster of two, the eviction waited for the long timeout
 as well as for its challenge, which made one takeover take 10.1 s. A challenge now suffices.

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{ProbeError, RELEASE_0_5_WRITE_VERSION, TenantName};
+use lantern_api::{DeferralReason, ProbeError, RELEASE_0_5_WRITE_VERSION, TenantName};
 use lantern_control::{
     budget::EvictionBudget,
     detector::{EvictionPolicy, MemberEvidence, Verdict, judge_members},
@@ -49,7 +49,7 @@ pub struct MemberView {
     pub may_be_restarting: bool,
     /// Whether its host has crashed repeatedly, so that it may not live to finish a takeover.
     pub is_in_crash_loop: bool,
-    /// Whether its requests to the bucket are so slow that it would delay a takeover.
+    /// Whether its requests to the bucket are so slow that it would delay a takeover, or it awaits its eviction.
     pub is_slow: bool,
     /// When it last answered a probe.
     pub last_reply_time: Option<Duration>,
@@ -154,6 +154,10 @@ impl ClusterView {
                     Verdict::Unreachable => Health::Unreachable,
                     Verdict::Failed(_) => Health::Failed,
                 };
+                let awaits_eviction = matches!(
+                    judgement.verdict,
+                    Verdict::Deferred(DeferralReason::BudgetSpent | DeferralReason::Suspended)
+                );
                 MemberView {
                     peer: member.peer.clone(),
                     host: HostId::from(&member.peer),
@@ -165,7 +169,8 @@ impl ClusterView {
                     is_reachable: !observation.is_unreachable,
                     may_be_restarting: observation.may_be_restarting,
                     is_in_crash_loop: list.is_in_crash_loop(id),
-                    is_slow: avoids_slow_members && report.is_slow == Some(true),
+                    is_slow: awaits_eviction
+                        || (avoids_slow_members && report.is_slow == Some(true)),
                     last_reply_time: observation.last_reply_time,
                     stream: member.stream.clone(),
                     versions: member.versions,

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use lantern_api::{
     ClusterStatus, DeferralReason, ErrorCode, EvictionSuspensionRequest, FailureReason,
-    RELEASE_0_4_WRITE_VERSION,
+    RELEASE_0_4_WRITE_VERSION, TenantOperation::Commit,
 };
 use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_node::Layout;
+use serde_json::json;
 
 use super::start_loaded_cluster;
 use crate::{
@@ -112,6 +113,36 @@ async fn complete_failure_is_replaced_during_a_suspension() {
         assert_eq!(count_failures(&cluster).await, 1);
         assert_commits_within_10_seconds(traffic).await;
     }
+}
+
+/// The small requests of the stalled node work, so it does not count as slow.
+#[lantern_virtual_time::test]
+async fn node_whose_eviction_is_deferred_takes_over_no_tenant() {
+    let (cluster, _traffic) = start_loaded_cluster(5, 2, Layout::Shared).await;
+    suspend_evictions(&cluster, 3600).await;
+    let mut names = (0..30).map(|index| format!("tenant{index}"));
+    let tenant = names.find(|name| cluster.find_owner(name) == Some(0)).unwrap();
+    cluster.get_node(0).store.set_transfer_limits(30_000, u64::MAX);
+    let note =
+        String::from_iter((0..2000).map(|_| format!("{:032x}", cluster.runtime.random_u128())));
+    let large_commit = json!({
+        "request_id": "large",
+        "operations": [{"op": "upsert", "id": "large", "fields": {"note": note}}],
+    });
+    let list_owners = || {
+        Vec::from_iter((0..30).map(|index| cluster.find_owner(&format!("tenant{index}")).unwrap()))
+    };
+    let crash_other_node = async {
+        sleep_seconds(8).await;
+        assert_eq!(list_deferrals(&cluster).await, [DeferralReason::Suspended]);
+        let old_owners = list_owners();
+        cluster.kill_node(1);
+        sleep_seconds(8).await;
+        for (old_owner, new_owner) in old_owners.into_iter().zip(list_owners()) {
+            assert!(old_owner != 1 || new_owner >= 2, "node{new_owner} has a tenant of node1");
+        }
+    };
+    tokio::join!(biased; cluster.send_request(2, &tenant, Commit, &large_commit), crash_other_node);
 }
 
 #[lantern_virtual_time::test]
