@@ -287,6 +287,7 @@ def test_missing_element_changes_no_other_element(import_text, cell, expected):
         "Ada,NA\nGrace,85\n",
         "Ada,01234\nGrace,12345\n",
         "unknown,true\n85,false\n",
+        "Ada,K1A 0B1\nGrace,10001\n",
         'Ada,{staff}\nGrace,{}\nAlan,"{a,b}"\n',
     ],
 )
@@ -298,9 +299,26 @@ def test_first_record_of_a_file_without_a_header_is_not_lost(import_text, run_co
 
 
 @pytest.mark.parametrize(
+    "cell",
+    [
+        "inf",
+        "-Infinity",
+        pytest.param(
+            "unknown",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the record equals a header"),
+        ),
+    ],
+)
+def test_word_in_the_only_number_column_does_not_make_a_record_the_header(import_text, cell):
+    assert "either the header or a record" in get_error(import_text, f"Ada,{cell}\nGrace,85\n", "--generate-ids")
+
+
+@pytest.mark.parametrize(
     ("text", "flags"),
     [
         ("name,age\nAda,36\n", []),
+        ("name,q1,age\nAda,5,36\n", []),
+        ("name,body2\nAda,x\n", ["--text=body2"]),
         (",name,age\n0,Ada,36\n", []),
         ("name,2026,age\nAda,x,36\n", []),
         ("name,city\nAda,London\n", ["--text=name"]),
@@ -348,7 +366,9 @@ def test_value_that_resembles_a_row_count_is_a_record(import_text, lines):
     assert import_text("\n".join(["id", *lines])).keys() == {line.strip('"') for line in lines}
 
 
-@pytest.mark.parametrize("text", [" id \n-----\n ash\n(1 row)\n", "| id | a |\n|---|:-:|\n| ash | 1 |\n"])
+@pytest.mark.parametrize(
+    "text", [" id \n-----\n ash\n(1 row)\n", " id \n─────\n ash\n(1 row)\n", "| id | a |\n|---|:-:|\n| ash | 1 |\n"]
+)
 def test_line_below_the_header_of_a_formatted_table_is_not_a_record(import_text, run_command, text):
     assert "line 2: the header is underlined" in get_error(import_text, text)
     assert not read_records(run_command)

@@ -183,9 +183,9 @@ impl CsvTable {
     }
 }
 
-/// Returns whether `row` is `----+----` or `|---|:-:|`.
+/// Returns whether `row` is `----+----`, `────┼────` or `|---|:-:|`.
 fn is_horizontal_rule(row: &Row) -> bool {
-    row.bytes.iter().all(|byte| b"-+=: ".contains(byte))
+    String::from_utf8_lossy(&row.bytes).chars().all(|character| "-+=: ─┼".contains(character))
         && row.iterate_cells().any(|cell| cell.bytes.len() > 2 && !cell.is_quoted)
 }
 

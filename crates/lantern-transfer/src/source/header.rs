@@ -222,13 +222,16 @@ impl HeaderEvidence {
     }
 
     /// Returns whether `row` has plain text in each column that is declared or whose records have
-    /// none, and there is such a column.
+    /// none, and one of those is declared or has no digit, unlike the postal code `K1A 0B1` above `10001`.
     pub(super) fn is_header(&self, row: &Row, is_declared: impl Fn(usize) -> bool) -> bool {
         let typed_indexes = &self.used_indexes - &self.text_indexes;
-        let mut names = iterate_values(row)
+        let names: Vec<_> = iterate_values(row)
             .filter(|(index, _)| is_declared(*index) || typed_indexes.contains(index))
-            .peekable();
-        names.peek().is_some() && names.all(|(_, name)| is_plain_text(name))
+            .collect();
+        names.iter().all(|(_, name)| is_plain_text(name))
+            && names
+                .iter()
+                .any(|(index, name)| is_declared(*index) || !name.contains(char::is_numeric))
     }
 }
 

@@ -299,9 +299,10 @@ fn is_enclosed(text: &str) -> bool {
     })
 }
 
-/// Returns whether `text` can only be a string, in whichever column it stands.
+/// Returns whether `text` can only be a string, in whichever column it stands. `Infinity` is a number.
 pub(super) fn is_plain_text(text: &str) -> bool {
     text.contains(char::is_alphabetic)
+        && text.parse::<f64>().is_err()
         && INFERRED_TYPES.iter().all(|column_type| column_type.infer_value(text).is_none())
 }
 
