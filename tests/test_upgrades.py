@@ -285,6 +285,9 @@ def test_backup_of_the_previous_release_is_continued_and_restored(deployment: De
 def test_backup_of_write_version_6_is_restored_only_at_that_version(deployment: Deployment) -> None:
     node = deployment.start_node()
     create_tenants(node)
+    node.call_route("PUT", "tenants/points", {"vectors": {"point": {"dimensions": 2, "type": "f16"}}})
+    row = {"op": "upsert", "id": "a", "fields": {"point": [0.1, 2049]}}
+    node.call_route("POST", "tenants/points/commit", {"request_id": "a", "operations": [row]})
     assert "needs a newer Lantern" in deployment.back_up_database(PREVIOUS_RELEASE).stderr
     deployment.back_up_database(None).check_returncode()
 
@@ -295,7 +298,11 @@ def test_backup_of_write_version_6_is_restored_only_at_that_version(deployment: 
 
     deployment.bucket_flags[0] = "--bucket=s3://lantern/new"
     deployment.restore_backup(None).check_returncode()
-    assert list_query_rows(deployment.start_node()) == list_query_rows(node)
+    restored_node = deployment.start_node()
+    assert list_query_rows(restored_node) == list_query_rows(node)
+    assert restored_node.call_route("GET", "tenants/points")["schema"]["vectors"]["point"]["type"] == "f16"
+    reply = restored_node.call_route("POST", "tenants/points/query", {"queries": QUERIES[:1]})
+    assert reply["results"][0]["rows"][0]["fields"] == {"point": [0.0999755859375, 2048]}
 
 
 def test_previous_release_reports_no_damage_at_write_version_6(deployment: Deployment) -> None:
