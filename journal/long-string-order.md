@@ -22,6 +22,8 @@ The suffixes are front-coded and merge like any other keys, so a row is parsed a
 
 A count now keeps at most twice its `limit` of groups. If the last one is a long string, a second walk marks one row of each tied group, and an ordered scan of those rows finds the first strings.
 
+With 1.2 million URLs on a real process, the first page took 4 ms, and 6 ms with the distinct part of each URL first. Each figure is one run on a busy machine. Before, a tester had measured about 1 s.
+
 ## What is still slow
 
 These cases read the rows of a group, as before. They are answered in bounded memory.

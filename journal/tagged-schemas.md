@@ -42,6 +42,17 @@ Its messages, and the encoders of its manifests, states and plan are deleted. Tw
 
 Release 0.4.0 has write version 5 too, so nothing keeps it out of a cluster, and the few branches for its messages stay.
 
+## A rolling upgrade under load
+
+One run had three nodes of `b9ec3a0b`, the `standard` bucket, and `churn` with 300 commits and 30 queries a second for 830 s. Everything shared two cores of a busy machine, and the new nodes were
+a test build with assertions. Two nodes were upgraded, one of them after a SIGKILL. One was rolled back, and then all were upgraded. After the write version had risen, one was killed and one restarted.
+
+| Check | Result |
+|---|---|
+| 249,460 commits and 24,738 queries | None failed, and the audit was clean. The p99 of commits was 112 ms, and the slowest took 1.7 s |
+| A tenant with a retention, whose schema or settings changed every 2 s | Each of 72 past positions had its rows, and the feed had all 389 changes |
+| `verify` of `b9ec3a0b` | Clean in the mixed cluster. After the rise it reported newer formats and no damage |
+
 ## Test changes
 
 | Deleted or changed | Replacement | Reason |
