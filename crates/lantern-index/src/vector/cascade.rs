@@ -53,7 +53,7 @@ const PROMISING_MATCH_FACTOR: Threshold = Threshold::new(4, 1..=2);
 /// Or if it has this many matches, which take 1 MiB.
 const MAX_DEFERRED_QUEUE_LENGTH: Threshold = Threshold::new(65_536, 2..=16);
 /// Records are read once there are this many, so that their loads overlap.
-const RECORD_BATCH_SIZE: usize = 384;
+const RECORD_BATCH_SIZE: Threshold = Threshold::new(384, 1..=4);
 /// The same for the ordinals of the groups that have passed a screen.
 const SCREENED_BATCH_SIZE: usize = 64;
 
@@ -231,7 +231,7 @@ impl<'q> Cascade<'q> {
             );
         }
         self.lists.push(list);
-        if self.pending_records.length >= RECORD_BATCH_SIZE {
+        if RECORD_BATCH_SIZE.is_reached_by(self.pending_records.length) {
             self.scan_pending_records(thresholds);
         }
         self.take_count = self.limit;
