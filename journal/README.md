@@ -133,6 +133,9 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The owner refuses no query that its readers have the cores for](readers-before-refusals.md)
 - [Verdicts that do not spread a failure](verdicts.md)
 - [Caches hold whole tenants](whole-tenants.md)
+- [One budget of cold bytes, and a plan that ignores starvation](cold-budget.md)
+- [Move the log, not the cache](former-owners.md)
+- [Why the largest tenant fails when hosts are starved](largest-tenant-under-starvation.md)
 
 ## Scheduling and overload
 
@@ -244,3 +247,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Two older scripts that stopped in their set-up](older-scripts-adapted.md)
 - [An independent check of the faster searches](check-of-the-speed-work.md)
 - [The final check of 0.4.1](final-check-of-0.4.1.md)
+- [A check of write version 6, import, the stores and the listener](check-of-version-6-and-import.md)
