@@ -12,7 +12,8 @@ each of them, each query set and each search type:
     codes_scanned, ...      the mean counts of `explain`, as far as the executable has them
     recall                  recall@10 against NumPy, for a vector search
     exact_share             for a hybrid search, the share of the results whose ids and scores are those of `exact`
-    cold_gets, cold_mb      the mean bucket reads of the first query after a restart with an empty cache
+    cold_gets, cold_mb      the mean bucket reads of the first query after a restart with an empty cache.
+                            What warming downloads during that query is not counted
 
 A million rows of 384 dimensions need about 3 GB in $TMPDIR for each executable. Needs numpy.
 """
