@@ -1,6 +1,11 @@
 //! Past reads, restores, undeletes, copies and the change feed.
 
-use lantern_api::{TenantGeneration, TenantOperation::*};
+use lantern_api::{Position, TenantGeneration, TenantOperation::*};
+use lantern_cache::{Cache, CacheOptions};
+use lantern_log::format::decode_manifest;
+use lantern_run::{BlockAddress, RunStore};
+use lantern_snapshot::Snapshot;
+use lantern_tenant::CheckpointState;
 use serde_json::{Value, json};
 
 use super::{DAY_SECONDS, TestTenant};
@@ -438,7 +443,7 @@ async fn restore_leaves_a_run_with_damaged_keys_or_edges_unread() {
 async fn copy_after_a_restore_needs_no_later_run() {
     for step in 0..DAMAGE_STEP_COUNT {
         // A copy reserves an id in its source, which needs a lookup in each run with other ids than UUIDv7s.
-        let tenant = restore_before_damaged_run(step, true).await;
+        let (tenant, _) = restore_before_damaged_run(step, true).await;
         let (target, source) = (tenant.with_name("target"), tenant.name.parse().unwrap());
         let copy = json!({"request_id": create_uuid(&tenant), "target": target.name});
         target.call_operation(CopyFrom { source }, copy).await;
@@ -448,9 +453,37 @@ async fn copy_after_a_restore_needs_no_later_run() {
 
 const DAMAGE_STEP_COUNT: usize = 40;
 
-/// The measured numbers of those offsets at which a compaction fails, and a restore whose id is no UUIDv7.
-const MAX_FAILED_COMPACTION_COUNT: usize = 13;
-const MAX_FAILED_RESTORE_COUNT: usize = 11;
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum RunRegion {
+    Header,
+    RequestIds,
+    Other,
+}
+
+/// Returns the region of the byte at `offset` in the only run of `tenant`, which is one object.
+async fn find_run_region(tenant: &TestTenant, offset: u64) -> RunRegion {
+    const OBJECT_PREFIX_BYTES: u64 = 8;
+    let (store, runtime) = (&tenant.cluster.store, tenant.cluster.runtime.clone());
+    let manifest = store.inspect_object(&format!("tenants/{}/manifest", tenant.name)).unwrap();
+    let manifest = decode_manifest(&tenant.name.parse().unwrap(), &manifest).unwrap();
+    let state = CheckpointState::decode(&manifest.checkpoint_state).unwrap();
+    let bucket = store.create_client("inspector").open_bucket(&runtime);
+    let cache = Cache::new(bucket, runtime.clone(), CacheOptions::default());
+    let snapshot =
+        Snapshot::open(RunStore { cache, runtime }, Position(0), &state.snapshot).unwrap();
+    let [part] = snapshot.load_parts().await.unwrap() else { panic!("the tenant has one run") };
+    let reference = part.get_data().get_run().unwrap().get_reference();
+    let header: BlockAddress = serde_json::from_value(json!(reference)["header"].take()).unwrap();
+    if (OBJECT_PREFIX_BYTES + header.offset..OBJECT_PREFIX_BYTES + header.get_end())
+        .contains(&offset)
+    {
+        RunRegion::Header
+    } else if offset >= reference.summary.byte_count - reference.summary.request_bytes {
+        RunRegion::RequestIds
+    } else {
+        RunRegion::Other
+    }
+}
 
 /// Returns a new UUIDv7, which needs no lookup in a run.
 fn create_uuid(tenant: &TestTenant) -> String {
@@ -460,8 +493,8 @@ fn create_uuid(tenant: &TestTenant) -> String {
 }
 
 /// Changes the byte at `step` of [`DAMAGE_STEP_COUNT`] offsets in the only run of a tenant. Also returns
-/// the position of a state that has only the row "a", and none of that run's.
-async fn start_with_damaged_run(step: usize, uses_uuids: bool) -> (TestTenant, Value) {
+/// the position of a state that has only the row "a", and none of that run's, and the region of that byte.
+async fn start_with_damaged_run(step: usize, uses_uuids: bool) -> (TestTenant, Value, RunRegion) {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let upsert_row = async |id: &str| {
         let request_id = if uses_uuids { create_uuid(&tenant) } else { id.to_owned() };
@@ -474,27 +507,29 @@ async fn start_with_damaged_run(step: usize, uses_uuids: bool) -> (TestTenant, V
     upsert_row("b").await;
     tenant.cluster.drain_and_stop_node(0).await;
     let store = &tenant.cluster.store;
+    let mut region = None;
     for key in store.inspect_keys("runs/") {
         let mut object = store.inspect_object(&key).unwrap().to_vec();
         if object.starts_with(b"LRUN") {
             let offset = object.len() * step / DAMAGE_STEP_COUNT;
+            region = Some(find_run_region(&tenant, offset as u64).await);
             object[offset] ^= 1;
             store.overwrite_object(&key, Some(object.into()));
         }
     }
     tenant.cluster.start_nodes([0]).await;
-    (tenant, position)
+    (tenant, position, region.unwrap())
 }
 
 /// Restores the position that [`start_with_damaged_run`] returns, under a UUIDv7.
-async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> TestTenant {
-    let (tenant, position) = start_with_damaged_run(step, uses_uuids).await;
+async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> (TestTenant, RunRegion) {
+    let (tenant, position, region) = start_with_damaged_run(step, uses_uuids).await;
     let request_id = create_uuid(&tenant);
     tenant.call_operation(Restore, json!({"request_id": request_id, "position": position})).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]), "step {step}");
     let count = json!({"queries": [{"type": "count", "filter": {"text": "text"}}]});
     tenant.call_operation(Query, count).await;
-    tenant
+    (tenant, region)
 }
 
 #[lantern_virtual_time::test]
@@ -502,9 +537,13 @@ async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> TestTenant
 async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
     let mut failed_steps = Vec::new();
     for step in 0..DAMAGE_STEP_COUNT {
-        let tenant = restore_before_damaged_run(step, false).await;
+        let (tenant, region) = restore_before_damaged_run(step, false).await;
         let code = tenant.get_error_code(Compact, json!({})).await;
         assert!(code.is_null() || code == "corruption", "step {step}: {code}");
+        assert!(
+            code.is_null() || region != RunRegion::Other,
+            "step {step} is outside the header and the ids"
+        );
         assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]), "step {step}");
         // The commit "b" must never be applied again.
         let retry = json!({"request_id": "b", "operations": [{"op": "upsert", "id": "b"}]});
@@ -512,10 +551,6 @@ async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
         assert!(retry_code == "request_id_reused" || retry_code == "corruption", "{retry_code}");
         failed_steps.extend(code.as_str().map(|_| step));
     }
-    assert!(
-        failed_steps.len() <= MAX_FAILED_COMPACTION_COUNT,
-        "damage outside the header and the ids is harmless: {failed_steps:?}"
-    );
     assert!(
         failed_steps.is_empty(),
         "known issue: only the damaged run has its request ids: {failed_steps:?}"
@@ -527,10 +562,11 @@ async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
 async fn restore_without_a_uuid_repairs_damage_at_any_offset_of_a_later_run() {
     let mut failed_steps = Vec::new();
     for step in 0..DAMAGE_STEP_COUNT {
-        let (tenant, position) = start_with_damaged_run(step, false).await;
+        let (tenant, position, region) = start_with_damaged_run(step, false).await;
         let restore = json!({"request_id": "restore", "position": position});
         let code = tenant.get_error_code(Restore, restore).await;
         if code == "corruption" {
+            assert_eq!(region, RunRegion::Header, "step {step}");
             failed_steps.push(step);
             continue;
         }
@@ -539,10 +575,6 @@ async fn restore_without_a_uuid_repairs_damage_at_any_offset_of_a_later_run() {
         let count = json!({"queries": [{"type": "count", "filter": {"text": "text"}}]});
         tenant.call_operation(Query, count).await;
     }
-    assert!(
-        failed_steps.len() <= MAX_FAILED_RESTORE_COUNT,
-        "damage outside the header and the ids is harmless: {failed_steps:?}"
-    );
     assert!(
         failed_steps.is_empty(),
         "known issue: the restore looks its id up in the damaged run: {failed_steps:?}"
