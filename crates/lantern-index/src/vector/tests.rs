@@ -260,23 +260,27 @@ fn lists_of_one_cluster_are_adjacent() {
 
 #[test]
 fn shortlist_holds_the_nearest_vectors_and_few_others() {
-    for metric in METRICS {
-        for (count, dimension_count) in [(3000, 768), (3000, 3), (9000, 48), (17_000, 48)] {
-            let vectors = generate_vectors(count, dimension_count, 0.5, 1.0);
-            let index = build_index(metric, &vectors);
-            let (mut found_count, mut candidate_count) = (0, 0);
-            for bytes in generate_vectors(20, dimension_count, 0.5, 1.0) {
-                let query = QueryVector::new(metric, bytes);
-                let mut keys: Vec<f64> =
-                    vectors.iter().map(|vector| query.compute_key(vector)).collect();
-                let candidates = find_candidates(&index, &query, 10).unwrap();
-                let found: Vec<f64> = candidates.iter().map(|c| keys[c.ordinal as usize]).collect();
-                keys.sort_by(f64::total_cmp);
-                found_count += found.iter().filter(|&&key| key <= keys[9]).count();
-                candidate_count += candidates.len();
+    for format in FORMATS {
+        for metric in METRICS {
+            for (count, dimension_count) in [(3000, 768), (3000, 3), (9000, 48), (17_000, 48)] {
+                let vectors = generate_vectors(count, dimension_count, 0.5, 1.0);
+                let index = build_index_in_format(metric, format, &vectors);
+                let (mut found_count, mut candidate_count) = (0, 0);
+                for bytes in generate_vectors(20, dimension_count, 0.5, 1.0) {
+                    let query = QueryVector::new(metric, bytes);
+                    let mut keys: Vec<f64> =
+                        vectors.iter().map(|vector| query.compute_key(vector)).collect();
+                    let candidates = find_candidates(&index, &query, 10).unwrap();
+                    let found: Vec<f64> =
+                        candidates.iter().map(|c| keys[c.ordinal as usize]).collect();
+                    keys.sort_by(f64::total_cmp);
+                    found_count += found.iter().filter(|&&key| key <= keys[9]).count();
+                    candidate_count += candidates.len();
+                }
+                let case =
+                    format!("{metric:?}, {dimension_count}: {found_count} in {candidate_count}");
+                assert!(found_count >= 197 && candidate_count < 20 * count / 8, "{case}");
             }
-            let case = format!("{metric:?}, {dimension_count}: {found_count} in {candidate_count}");
-            assert!(found_count >= 197 && candidate_count < 20 * count / 8, "{case}");
         }
     }
 }
@@ -360,48 +364,58 @@ fn bounds_of_heads_and_sign_codes_are_wrong_as_rarely_as_their_confidence_implie
 /// Here the query's rounding is far larger than the distances, so every near row is at the threshold.
 #[test]
 fn nearest_vectors_of_tight_clusters_stay_candidates() {
-    let mut random = StdRng::seed_from_u64(1);
-    let mut sample = || random.sample::<f32, _>(StandardNormal);
-    let centers = Vec::from_iter((0..8 * 400).map(|_| sample()));
-    let centers = centers.chunks(400).cycle().take(8400);
-    let vectors = Vec::from_iter(
-        centers.map(|center| encode_values(center.iter().map(|value| value + 3e-3 * sample()))),
-    );
-    let (queries, vectors) = vectors.split_at(200);
-    let (index, mut found_count) = (build_index(Metric::Euclidean, vectors), 0);
-    for query in queries.iter().map(|bytes| QueryVector::new(Metric::Euclidean, bytes.clone())) {
-        let mut keys = Vec::from_iter(vectors.iter().map(|vector| query.compute_key(vector)));
-        let tenth_key = *keys.select_nth_unstable_by(9, f64::total_cmp).1;
-        let is_near =
-            |row: &&Candidate| query.compute_key(&vectors[row.ordinal as usize]) <= tenth_key;
-        found_count += find_candidates(&index, &query, 10).unwrap().iter().filter(is_near).count();
+    for format in FORMATS {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut sample = || random.sample::<f32, _>(StandardNormal);
+        let centers = Vec::from_iter((0..8 * 400).map(|_| sample()));
+        let centers = centers.chunks(400).cycle().take(8400);
+        let vectors = Vec::from_iter(
+            centers.map(|center| encode_values(center.iter().map(|value| value + 3e-3 * sample()))),
+        );
+        let (queries, vectors) = vectors.split_at(200);
+        let (index, mut found_count) =
+            (build_index_in_format(Metric::Euclidean, format, vectors), 0);
+        for query in queries.iter().map(|bytes| QueryVector::new(Metric::Euclidean, bytes.clone()))
+        {
+            let mut keys = Vec::from_iter(vectors.iter().map(|vector| query.compute_key(vector)));
+            let tenth_key = *keys.select_nth_unstable_by(9, f64::total_cmp).1;
+            let is_near =
+                |row: &&Candidate| query.compute_key(&vectors[row.ordinal as usize]) <= tenth_key;
+            found_count +=
+                find_candidates(&index, &query, 10).unwrap().iter().filter(is_near).count();
+        }
+        assert!(found_count >= 1990, "{found_count} of 2000");
     }
-    assert!(found_count >= 1990, "{found_count} of 2000");
 }
 
 #[test]
 fn dense_and_sparse_scans_find_the_nearest_allowed_vectors() {
-    let vectors = generate_vectors(9020, 600, 0.5, 1.0);
-    let (queries, vectors) = vectors.split_at(20);
-    let allowed = FixedBitSet::from_iter((0..8000).step_by(7));
-    for metric in METRICS {
-        let index = build_index(metric, vectors);
-        for is_sparse in [false, true] {
-            let mut found_count = 0;
-            for query in queries.iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
-                let candidates = scan_lists(&index, &query, 10, &allowed, is_sparse).unwrap();
-                let found = FixedBitSet::from_iter(
-                    candidates.iter().map(|candidate| candidate.ordinal as usize),
+    for format in FORMATS {
+        let vectors = generate_vectors(9020, 600, 0.5, 1.0);
+        let (queries, vectors) = vectors.split_at(20);
+        let allowed = FixedBitSet::from_iter((0..8000).step_by(7));
+        for metric in METRICS {
+            let index = build_index_in_format(metric, format, vectors);
+            for is_sparse in [false, true] {
+                let mut found_count = 0;
+                for query in queries.iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
+                    let candidates = scan_lists(&index, &query, 10, &allowed, is_sparse).unwrap();
+                    let found = FixedBitSet::from_iter(
+                        candidates.iter().map(|candidate| candidate.ordinal as usize),
+                    );
+                    assert!(found.is_subset(&allowed) && found.count_ones(..) == candidates.len());
+                    let mut expected = Vec::from_iter(
+                        allowed.ones().map(|row| (query.compute_key(&vectors[row]), row)),
+                    );
+                    expected.sort_by(|left, right| left.0.total_cmp(&right.0));
+                    found_count +=
+                        expected[..10].iter().filter(|(_, row)| found.contains(*row)).count();
+                }
+                assert!(
+                    found_count >= 197,
+                    "{metric:?}, is_sparse {is_sparse}: {found_count} of 200"
                 );
-                assert!(found.is_subset(&allowed) && found.count_ones(..) == candidates.len());
-                let mut expected = Vec::from_iter(
-                    allowed.ones().map(|row| (query.compute_key(&vectors[row]), row)),
-                );
-                expected.sort_by(|left, right| left.0.total_cmp(&right.0));
-                found_count +=
-                    expected[..10].iter().filter(|(_, row)| found.contains(*row)).count();
             }
-            assert!(found_count >= 197, "{metric:?}, is_sparse {is_sparse}: {found_count} of 200");
         }
     }
 }
@@ -649,22 +663,31 @@ fn bounds_contain_the_exact_keys_of_residuals_that_are_perpendicular_to_the_quer
 
 #[test]
 fn identical_vectors_all_stay_candidates() {
-    for (metric, value) in [(Metric::Cosine, 1.0), (Metric::Dot, 0.0), (Metric::Euclidean, 0.0)] {
-        let vectors = vec![encode_values([value; 4]); 17_000];
-        let query = QueryVector::new(metric, vectors[0].clone());
-        let candidates = find_candidates(&build_index(metric, &vectors), &query, 3).unwrap();
-        assert_eq!(candidates.len(), vectors.len(), "{metric:?}");
+    for format in FORMATS {
+        for (metric, value) in [(Metric::Cosine, 1.0), (Metric::Dot, 0.0), (Metric::Euclidean, 0.0)]
+        {
+            let vectors = vec![encode_values([value; 4]); 17_000];
+            let query = QueryVector::new(metric, vectors[0].clone());
+            let candidates =
+                find_candidates(&build_index_in_format(metric, format, &vectors), &query, 3)
+                    .unwrap();
+            assert_eq!(candidates.len(), vectors.len(), "{metric:?}");
+        }
     }
 }
 
 #[test]
 fn a_vector_whose_code_overflows_stays_a_candidate() {
-    let mut vectors = generate_vectors(500, 8, 0.0, 1e-20);
-    vectors[1] = encode_values([f32::MAX; 8]);
-    for metric in [Metric::Dot, Metric::Euclidean] {
-        let query = QueryVector::new(metric, vectors[1].clone());
-        let candidates = find_candidates(&build_index(metric, &vectors), &query, 1).unwrap();
-        assert!(candidates.iter().any(|candidate| candidate.ordinal == 1), "{metric:?}");
+    for format in FORMATS {
+        let mut vectors = generate_vectors(500, 8, 0.0, 1e-20);
+        vectors[1] = encode_values([f32::MAX; 8]);
+        for metric in [Metric::Dot, Metric::Euclidean] {
+            let query = QueryVector::new(metric, vectors[1].clone());
+            let candidates =
+                find_candidates(&build_index_in_format(metric, format, &vectors), &query, 1)
+                    .unwrap();
+            assert!(candidates.iter().any(|candidate| candidate.ordinal == 1), "{metric:?}");
+        }
     }
 }
 
@@ -718,18 +741,22 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
 
 #[test]
 fn all_instruction_sets_give_identical_results() {
-    for vectors in [generate_vectors(16_500, 70, 0.2, 1.0), generate_vectors(8200, 600, 0.2, 1.0)] {
-        let search = |instruction_set| {
-            MAX_INSTRUCTION_SET.set(instruction_set);
-            let query = QueryVector::new(Metric::Cosine, vectors[0].clone());
-            let index = build_index(Metric::Cosine, &vectors);
-            let candidates = find_candidates(&index, &query, 10).unwrap();
-            (candidates, index.decode_list(0), query.compute_key(&vectors[1]))
-        };
-        let expected = search(Some(InstructionSet::Baseline));
-        assert!(search(None) == expected);
-        #[cfg(target_arch = "x86_64")]
-        assert!(search(Some(InstructionSet::Avx2)) == expected);
+    for format in FORMATS {
+        for vectors in
+            [generate_vectors(16_500, 70, 0.2, 1.0), generate_vectors(8200, 600, 0.2, 1.0)]
+        {
+            let search = |instruction_set| {
+                MAX_INSTRUCTION_SET.set(instruction_set);
+                let query = QueryVector::new(Metric::Cosine, vectors[0].clone());
+                let index = build_index_in_format(Metric::Cosine, format, &vectors);
+                let candidates = find_candidates(&index, &query, 10).unwrap();
+                (candidates, index.decode_list(0), query.compute_key(&vectors[1]))
+            };
+            let expected = search(Some(InstructionSet::Baseline));
+            assert!(search(None) == expected);
+            #[cfg(target_arch = "x86_64")]
+            assert!(search(Some(InstructionSet::Avx2)) == expected);
+        }
     }
 }
 
@@ -801,34 +828,37 @@ fn single_list_does_not_fit_vectors_of_another_mean_or_scale() {
 
 #[test]
 fn copied_codes_equal_those_of_the_remaining_vectors() {
-    for (metric, vector_count) in METRICS.into_iter().zip([700, 9000, 9000]) {
-        let vectors = generate_topic_vectors(vector_count, 0..10, 1);
-        let index = build_index(metric, &vectors);
-        let new_ordinals =
-            (0..vector_count as u32).map(|old| if old % 3 == 0 { u32::MAX } else { 2 * old });
-        let new_ordinals = Vec::from_iter(new_ordinals);
-        let [mut copied, mut encoded] =
-            [(); 2].map(|()| ListEncoder::new(&index.quantizer, index.fine_format));
-        for (&ordinal, vector) in new_ordinals.iter().zip(&vectors) {
-            if ordinal != u32::MAX {
-                encoded.add_vectors(&[ordinal], &[vector]);
+    for format in FORMATS {
+        for (metric, vector_count) in METRICS.into_iter().zip([700, 9000, 9000]) {
+            let vectors = generate_topic_vectors(vector_count, 0..10, 1);
+            let index = build_index_in_format(metric, format, &vectors);
+            let new_ordinals =
+                (0..vector_count as u32).map(|old| if old % 3 == 0 { u32::MAX } else { 2 * old });
+            let new_ordinals = Vec::from_iter(new_ordinals);
+            let [mut copied, mut encoded] =
+                [(); 2].map(|()| ListEncoder::new(&index.quantizer, index.fine_format));
+            for (&ordinal, vector) in new_ordinals.iter().zip(&vectors) {
+                if ordinal != u32::MAX {
+                    encoded.add_vectors(&[ordinal], &[vector]);
+                }
             }
-        }
-        for (list_index, chunks) in index.lists.iter().enumerate() {
-            for chunk in chunks {
-                let pages =
-                    Vec::from_iter(chunk.fine.chunks(7 * index.quantizer.get_fine_code_bytes()));
-                copied.copy_chunk(list_index, &chunk.coarse, &pages, &new_ordinals).unwrap();
+            for (list_index, chunks) in index.lists.iter().enumerate() {
+                for chunk in chunks {
+                    let pages = Vec::from_iter(
+                        chunk.fine.chunks(7 * index.quantizer.get_fine_code_bytes()),
+                    );
+                    copied.copy_chunk(list_index, &chunk.coarse, &pages, &new_ordinals).unwrap();
+                }
+                let take_bytes = |encoder: &mut ListEncoder| {
+                    let chunks = encoder.take_chunks(list_index).into_iter();
+                    Vec::from_iter(chunks.map(|chunk| (chunk.coarse, chunk.fine)))
+                };
+                assert!(take_bytes(&mut copied) == take_bytes(&mut encoded));
             }
-            let take_bytes = |encoder: &mut ListEncoder| {
-                let chunks = encoder.take_chunks(list_index).into_iter();
-                Vec::from_iter(chunks.map(|chunk| (chunk.coarse, chunk.fine)))
-            };
-            assert!(take_bytes(&mut copied) == take_bytes(&mut encoded));
+            let EncodedChunk { coarse, fine } = index.lists.iter().flatten().next().unwrap();
+            assert!(copied.copy_chunk(0, &coarse[1..], &[fine], &new_ordinals).is_err());
+            assert!(copied.copy_chunk(0, coarse, &[&fine[1..]], &new_ordinals).is_err());
+            assert!(copied.copy_chunk(0, coarse, &[fine], &[]).is_err());
         }
-        let EncodedChunk { coarse, fine } = index.lists.iter().flatten().next().unwrap();
-        assert!(copied.copy_chunk(0, &coarse[1..], &[fine], &new_ordinals).is_err());
-        assert!(copied.copy_chunk(0, coarse, &[&fine[1..]], &new_ordinals).is_err());
-        assert!(copied.copy_chunk(0, coarse, &[fine], &[]).is_err());
     }
 }
