@@ -44,16 +44,21 @@ pub struct CallSummary {
     pub failed_count: usize,
     /// A failed call counts as [`REQUEST_TIMEOUT`].
     pub max_latency: Duration,
+    /// When the call with that latency was scheduled, counted from the start of the trigger.
+    pub max_latency_time: Duration,
 }
 
 impl<'a> FromIterator<&'a Call> for CallSummary {
     fn from_iter<I: IntoIterator<Item = &'a Call>>(calls: I) -> Self {
-        let latencies = Vec::from_iter(calls.into_iter().map(|call| call.latency));
-        let max_latency = latencies.iter().map(|latency| latency.unwrap_or(REQUEST_TIMEOUT)).max();
+        let calls = Vec::from_iter(calls);
+        let get_latency = |call: &Call| call.latency.unwrap_or(REQUEST_TIMEOUT);
+        let slowest_call =
+            calls.iter().max_by_key(|call| get_latency(call)).expect("calls is empty");
         Self {
-            count: latencies.len(),
-            failed_count: latencies.iter().filter(|latency| latency.is_none()).count(),
-            max_latency: max_latency.expect("calls is empty"),
+            count: calls.len(),
+            failed_count: calls.iter().filter(|call| call.latency.is_none()).count(),
+            max_latency: get_latency(slowest_call),
+            max_latency_time: slowest_call.scheduled_time,
         }
     }
 }
