@@ -44,7 +44,7 @@ MAX_RUN_COUNT = 32
 CONTENDED = (
     "customer --nodes 6 --zones 3 --node-cpus 0/1/2/3/4/5 --tenants 150 --skew 1 --preload 500000 --rate 5000"
     " --query-rate 150 --warm-up 20 --duration 180 --fault contended --fault-at 5 --skip-audit"
-    " --node-flags '--cores 2 --cache-limit 650MiB --memory-limit 1024MiB'"
+    " --node-flags '--cores 2 --cache-limit 1200MiB --memory-limit 1024MiB'"
     """ --profile-settings '{"max_reads_per_second": 100}'"""
 )
 SCENARIOS = {
