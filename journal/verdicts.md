@@ -47,6 +47,9 @@ The times are the bucket's, and an entry from the far future counts as expired, 
 Two cases bypass the budget. A node without any successful request serves nobody. A node that has already dropped its tenants has none to keep; the prototype lacked this rule, and failed the existing test of that case.
 The time without a success is now counted in the node's own samples, like the stall. Otherwise a node that had stalled and then paused for 3 s would report a complete loss of the bucket.
 
+One of 1,000 seeds of the simulation met that exception: it checked a partial failure 16 s after an eviction. The simulation now waits for the budget before that check.
+The same seed showed an eviction without its reason, because the stall had ended before the other members read the list. They now take the reason from the list in that case too.
+
 A deferred node must not be a successor. If only its large uploads hang, it does not count as slow, and a test showed it taking a crashed node's tenants into its stalled log.
 
 The price: a second partial failure within two minutes keeps its tenants waiting until the period ends, and so do partial failures of most nodes at once, for as long as they last.
@@ -63,7 +66,7 @@ The signal is a timer of 50 ms that is late by as much. Admission sampled that t
 | Upload window | The measured delay is subtracted from each attempt's latency | A floor under the window while starved would also keep it from shrinking on a slow link |
 
 With two of six hosts losing 60% of their time and pausing for 2 to 4 s, 4 of 4 seeds had a false verdict before, and none has now. Under the whole fault `contended`, only the crashed node fails in 3 of 3 seeds,
-and the slowest commit takes 5.3 to 8.2 s, against 15 to 25 s with 0.4.1's detector. A host that is starved all the time never finds its link slow, so its tail is not paced.
+and the slowest commit takes 5.3 to 8.2 s, against 15 to 25 s with 0.4.1's detector; [other seeds take longer](#what-remains). A host that is starved all the time never finds its link slow, so its tail is not paced.
 A first pause that precedes any late timer is still a failure, since it cannot be told from a power loss. One of 16 seeds had such a verdict, and has none when 3 s of short bursts precede the same pauses.
 
 Two existing tests corrected my first version. With 2 minutes after a failure, a second partition 42 s later took 6.0 s instead of under 5 s. And in a cluster of two, the eviction waited for the long timeout
@@ -84,3 +87,9 @@ A trace showed why this known issue took up to 27 s. A held write completes afte
 
 The faster test would end before a witness's evidence of timely writes has expired. At write version 5, the start of an outage of the whole store could then fail a node, so I kept the rate. It is worth doubling once that version is gone.
 With either, four sets of the 37 faults of all nodes caused no takeover.
+
+## What remains
+
+In about a third of the seeds of `contended`, a commit still takes over 10 s, and up to 20 s. I traced six seeds. The crash is detected within 0.07 s in each, and the time goes to its takeovers: 9.4 to 16.4 s in the four slow ones.
+A takeover has several consecutive steps that each need many keys of the old stream, so each step waits for whichever shard is stalled at that moment. In two of the seeds, some shard was stalled for 12 s without a gap after the crash.
+The promise assumes a healthy bucket. To shorten this, the seal and the recovery would have to do without the keys that do not answer, which is a change of the log's protocol.

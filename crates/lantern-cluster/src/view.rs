@@ -43,6 +43,8 @@ pub struct MemberView {
     pub reporters: Vec<NodeId>,
     probe_error: Option<ProbeError>,
     is_challenged: bool,
+    /// The time of an earlier eviction that the budget still has, after which it has rejoined.
+    last_eviction_time: Option<Duration>,
     /// Whether this node's own probes succeed.
     pub is_reachable: bool,
     /// Whether it has never answered this node, while other members are being restarted.
@@ -166,6 +168,8 @@ impl ClusterView {
                     reporters: judgement.reporters,
                     probe_error: observation.probe_error,
                     is_challenged: member.challenge.is_some(),
+                    last_eviction_time: (list.eviction_budget.find_eviction(id))
+                        .map(|eviction| eviction.unix_time),
                     is_reachable: !observation.is_unreachable,
                     may_be_restarting: observation.may_be_restarting,
                     is_in_crash_loop: list.is_in_crash_loop(id),
@@ -217,6 +221,11 @@ impl ClusterView {
                 None => self.evicted_nodes.contains(&member.peer.id).then_some(member),
             },
         )
+    }
+
+    /// Returns why the cluster may evict no member for a partial failure at `unix_time`.
+    pub fn find_eviction_deferral(&self, unix_time: Duration) -> Option<DeferralReason> {
+        self.eviction_budget.find_deferral(self.members.len(), unix_time)
     }
 
     /// Returns the end of an operator's suspension of evictions, if there is one at `unix_time`.

@@ -314,7 +314,28 @@ impl Simulation {
             // Both halves have clients, so either may win.
             nodes.push(node);
         }
+        if matches!(fault, Fault::TransferLimit { .. }) {
+            self.wait_for_eviction_budget().await;
+        }
         let cause = format!("{fault:?}");
         cluster.run_fault(fault, async { _ = self.check_liveness(&cause, &nodes).await }).await;
+    }
+
+    /// The 10 s cover a partial failure only while the budget allows an eviction. That returns within
+    /// 2 minutes, or twice as long if the evicting node's clock was ahead.
+    async fn wait_for_eviction_budget(&self) {
+        const MAX_WAIT_SECONDS: u32 = 240;
+        let is_spent = |node: usize| {
+            let node = self.cluster.get_instance(node).and_then(|instance| instance.get_node());
+            node.is_some_and(|node| node.is_eviction_budget_spent())
+        };
+        for _ in 0..=MAX_WAIT_SECONDS {
+            if !self.cluster.list_nodes().into_iter().any(is_spent) {
+                return;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        let message = format!("liveness: the eviction budget is spent for {MAX_WAIT_SECONDS} s");
+        self.cluster.recorder.record_failure(message);
     }
 }

@@ -12,6 +12,14 @@ use tokio::time::timeout;
 use crate::Node;
 
 impl Node {
+    /// Returns whether a partial failure would now have to wait for the eviction budget.
+    pub fn is_eviction_budget_spent(&self) -> bool {
+        let context = &self.0.context;
+        let unix_time = context.cache.get_bucket().get_store_time();
+        context.cluster.get_view().find_eviction_deferral(unix_time)
+            == Some(DeferralReason::BudgetSpent)
+    }
+
     /// Stores the suspension of `request` in the member list.
     pub async fn suspend_evictions(
         &self,
