@@ -223,6 +223,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Ordering hot functions and calling them directly gains too little](code-layout.md)
 - [`customer` at full size after the work on speed](customer-after-the-speed-work.md)
 - [`customer` at full size in the final check: one failure can start a cascade](customer-in-the-final-check.md)
+- [`customer` at full size on 0.4.1, before the work on stability](customer-before-the-stability-work.md)
 
 ## Testing and reviews
 
