@@ -102,6 +102,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A screen of 64 or 128 bits for distant vector lists](angle-screen.md)
 - [BM25 with a predicted threshold, and the lookups of filters and graph steps](predicted-text-threshold.md)
 - [The order of long strings with a common prefix](long-string-order.md)
+- [A hybrid search reads its exact vectors in rounds](fused-rerank.md)
+- [Coarse codes apart from fine codes, and a fifth bit](separate-codes.md)
 
 ## Cluster and placement
 
@@ -224,6 +226,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [`customer` at full size after the work on speed](customer-after-the-speed-work.md)
 - [`customer` at full size in the final check: one failure can start a cascade](customer-in-the-final-check.md)
 - [`customer` at full size on 0.4.1, before the work on stability](customer-before-the-stability-work.md)
+- [The cascade on one machine and in virtual time](contended.md)
+- [Benchmarks on real embeddings, and generated vectors that cost as much](real-embeddings.md)
 
 ## Testing and reviews
 
