@@ -257,14 +257,19 @@ impl MemoryLedger {
         MemorySource::FreeMemory
     }
 
+    /// Returns the bytes that checkpoints own while memtables are full.
+    pub fn get_max_checkpoint_share(&self) -> u64 {
+        self.0.capacity / MAX_SHARE_DIVISOR
+    }
+
     fn get_checkpoint_share(&self) -> u64 {
         (self.get_bytes(MemoryUse::Memtable) / MEMTABLE_SHARE_DIVISOR)
-            .min(self.0.capacity / MAX_SHARE_DIVISOR)
+            .min(self.get_max_checkpoint_share())
     }
 
     /// Returns the bytes by which the share of checkpoints can still grow.
     pub(super) fn get_share_growth_bytes(&self) -> u64 {
-        self.0.capacity / MAX_SHARE_DIVISOR - self.get_checkpoint_share()
+        self.get_max_checkpoint_share() - self.get_checkpoint_share()
     }
 
     pub(super) fn get_build_usage(&self) -> BuildUsage {

@@ -31,6 +31,9 @@ use crate::{
     view::View,
 };
 
+/// A build of rows with a vector and a text reserves about this many times their size.
+const CHECKPOINT_MEMORY_FACTOR: u64 = 5;
+
 /// The reason for a flush.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FlushKind {
@@ -204,10 +207,14 @@ impl Checkpointer {
     /// A merge makes a checkpoint several times as long, or far longer if it has to wait for reads. The
     /// memtable grows meanwhile, so the lag that it causes would make the next checkpoint lag too.
     fn would_merge_delay_commits(&self) -> bool {
-        let context = self.scope.get_context();
+        self.are_memtables_large()
+            || self.scope.get_context().store.cache.get_bucket().are_reads_scarce()
+    }
+
+    /// Returns whether this tenant's checkpoints lag, or those of the node.
+    fn are_memtables_large(&self) -> bool {
         self.is_checkpoint_lagging()
-            || context.get_ledger().get_memtable_budget().is_nearly_full()
-            || context.store.cache.get_bucket().are_reads_scarce()
+            || self.scope.get_context().get_ledger().get_memtable_budget().is_nearly_full()
     }
 
     /// Awaits the builds of the oldest pending flush, and makes its view with their runs the checkpoint.
@@ -274,7 +281,14 @@ impl Checkpointer {
         let core_count = self.scope.get_runtime().get_core_count() as u64;
         let memory_bytes: u64 = memory_parts.iter().map(|part| part.summary.byte_count).sum();
         let min_run_bytes = options.checkpoint_run_bytes.max(memory_bytes.div_ceil(core_count));
-        group_parts(memory_parts, run_bytes.max(min_run_bytes))
+        let mut run_bytes = run_bytes.max(min_run_bytes);
+        // Beside full memtables, only the share of checkpoints is free. A larger build would exceed the ledger.
+        if self.are_memtables_large() {
+            let share_bytes = self.scope.get_context().get_ledger().get_max_checkpoint_share();
+            let max_run_bytes = share_bytes / CHECKPOINT_MEMORY_FACTOR;
+            run_bytes = run_bytes.min(max_run_bytes.max(options.checkpoint_run_bytes));
+        }
+        group_parts(memory_parts, run_bytes)
     }
 
     /// Returns whether the memtable is half way to the size at which commits are refused.

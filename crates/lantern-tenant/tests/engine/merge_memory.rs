@@ -1,4 +1,4 @@
-//! The buffers of a merge shrink with the node's memory.
+//! The buffers of a merge and of a checkpoint shrink with the node's memory.
 
 use std::time::Duration;
 
@@ -46,4 +46,33 @@ async fn merge_buffers_vector_codes_only_up_to_a_share_of_the_ledger() {
     assert!(reserved_bytes + 20_000_000 < unlimited_reserved_bytes, "{reserved_bytes}");
     // Each flush of the buffer ends a chunk in every list.
     assert!(run_bytes > unlimited_run_bytes + 1000, "{run_bytes}, {unlimited_run_bytes}");
+}
+
+#[lantern_virtual_time::test]
+async fn checkpoint_of_a_full_memtable_stays_within_the_ledger() {
+    const LEDGER_CAPACITY_BYTES: u64 = 170_000_000;
+    let options = TenantOptions {
+        ledger_capacity_bytes: LEDGER_CAPACITY_BYTES,
+        max_memtable_bytes: 100_000_000,
+        checkpoint_bytes: 100_000_000,
+        checkpoint_run_bytes: 1 << 20,
+        ..Default::default()
+    };
+    let owner = Owner::create_with(options).await;
+    for batch_index in 0..12 {
+        let create_row =
+            |index| upsert(&format!("{batch_index}-{index}"), json!({"data": "x".repeat(20_000)}));
+        owner.commit((0..250).map(create_row).collect()).await;
+        owner.count_rows(json!({})).await;
+    }
+    let (mut checkpoint, mut max_bytes) = (Box::pin(owner.tenant.checkpoint()), 0);
+    while tokio::time::timeout(Duration::from_millis(1), &mut checkpoint)
+        .await
+        .map(Result::unwrap)
+        .is_err()
+    {
+        max_bytes = max_bytes.max(owner.context.get_ledger().get_total_bytes());
+    }
+    assert!((130_000_000..=LEDGER_CAPACITY_BYTES).contains(&max_bytes), "{max_bytes}");
+    assert_eq!(owner.count_rows(json!({})).await, 3000);
 }
