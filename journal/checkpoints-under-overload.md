@@ -32,6 +32,7 @@ The tables are small. By my estimate a node of the full size has 200 MB of them.
 | Commits, applies and checkpoints read an index in pieces of 512 KiB while reads are scarce and the link is not congested | Bytes |
 | The largest lagging tenant has 64 times the weight among the reads of commits | Its neighbours' applies are slower meanwhile |
 | Checkpoints own half as much of the ledger as the memtables hold, up to a fifth. Handovers enter first, then lagging checkpoints. Merges always leave that fifth free | Requests have up to a fifth less. Merges get 40% of an empty ledger instead of 50% |
+| Beside full memtables, a checkpoint is divided into builds that fit that share. One build had reserved 55% of the ledger | More runs below a `--memory-limit` of about 4 GiB |
 | A tenant's commits have their own share of the ledger | A tenant can take three quarters instead of a half |
 
 The run count stays bounded in three steps: merges of new runs read nothing and pass the cold ones, a checkpoint merges anyway from 32 runs, and it waits for a merge above 64.
@@ -60,7 +61,8 @@ In `merges_of_new_runs_pass_those_of_uncached_runs`, a new tenant reaches 20 run
 | `cold-all`, a restart on empty disks; 4,500 | Off | 6,290 | Not within 50 s | 0.97; 0.85 |
 | | All but the weight, with the floors below | 20,616 | Not within 50 s | 1.19; 0.84 |
 
-The two runs of `cold-all` ran side by side and starved their generators and buckets, so they measure a slow store. They led to the weight, and to the check for congestion.
+The two runs of `cold-all` ran side by side and starved their generators and buckets, so they measure a slow store. They led to the weight, to the check for congestion, and to the division of builds.
+**No run of real processes has those three,** and none measures one rule alone. Resident memory stayed at its peak after the ledger had emptied, which I did not trace.
 
 ## The largest tenant
 

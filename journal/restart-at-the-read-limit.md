@@ -81,3 +81,21 @@ Each row is one run of real processes on the `standard` bucket, before these cha
 | `peak`: it is paused | 3.2 s | 3.3 s |
 | `peak`: one of three zones is killed | 2.2 s | 2.6 s |
 | `peak`: all nodes restart on empty disks. The generator lagged, and one later commit took 13 s | 6.4 s | 8.1 s |
+
+## A node that falls behind
+
+After the changes of release 0.5.0, the test took 10.2 s. Over 32 seeds it had a median of 8.9 s, and 7 seeds exceeded 10 s, by up to 8 s. About 600 reads are necessary, which take 8.1 s.
+
+In the slow seeds, one node's seal advanced by two or three reads a second. It is a chain of few reads, each of which backed off for up to 0.5 s, while another node had 40 reads waiting. After 4 to 5 s, the other nodes then read
+60 to 115 manifests a second time, and in the worst seeds also searched that node's stream. I did not find what starts those reads.
+
+| Change | Median, s | Seeds of 32 above 10 s | Slowest, s |
+|---|---|---|---|
+| None | 8.9 | 7 | 18.2 |
+| No collection starts during a takeover at the read limit. I had blamed the collector | 9.1 | 4 | 19.2 |
+| The log's reads back off for at most 40 ms, and background reads stay deferred throughout | 8.3 | 1 | 10.6 |
+| The same with 160 ms | 8.5 | 2 | 16.1 |
+| **A backoff ends after 5 ms for each read that waits on that node** | 8.2 | 3 | 19.7 |
+
+The last one gives each node about the same rate of attempts, and adds at most 200 a second. The fixed 40 ms would multiply the retries of hundreds of manifests on a store that is already throttling, and its better tail may be chance.
+In its final form the rule applies only once the store is at its limit. Then 15 of 16 seeds took 7.6 to 9.4 s, and one took 11.6 s. **So the tail is shorter, but not gone.**

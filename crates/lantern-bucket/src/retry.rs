@@ -110,7 +110,11 @@ impl Bucket {
                 let max_backoff = MAX_CONFLICT_DELAY * if failure_count < 2 { 1 } else { 2 };
                 sleep(max_backoff.min(latency * factor).mul_f64(runtime.random_fraction())).await;
             }
-            self.back_off(demand.priority, failure_count).await;
+            let backoff = self.back_off(demand.priority, failure_count);
+            match cause.kind == ErrorKind::Throttled && !demand.kind.is_write() {
+                true => self.shorten_takeover_backoff(monitor.grant.demand.priority, backoff).await,
+                false => backoff.await,
+            }
             failure_count += 1;
         }
     }

@@ -13,6 +13,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -129,6 +130,8 @@ pub(crate) struct Budget {
     /// See [`crate::takeover_reads`]. Nothing of `deferred_priority` or below is sent.
     pub(crate) takeover_end_time: Option<Duration>,
     pub(crate) deferred_priority: Option<Priority>,
+    /// Has one more reference for each read of a takeover that waits for its retry.
+    pub(crate) backoff_waiters: Arc<()>,
     /// See [`crate::Bucket::pause_requests`].
     pub(crate) paused_classes: &'static [Class],
     /// See [`crate::Bucket::stall_reads`].

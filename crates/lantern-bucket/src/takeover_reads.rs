@@ -9,10 +9,10 @@
 //! The duration is fixed because warming ends a lasting shortage of reads, and so must not starve.
 //! journal/restart-at-the-read-limit.md has the measurements.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use lantern_scheduler::{Class, TenantKey};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Bucket, Priority, RequestKind};
 
@@ -21,6 +21,9 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(10);
 
 /// The request limit keeps the share of 503 responses far below this, unless the floors prevent that.
 const MAX_THROTTLE_RATIO: f64 = 0.25;
+
+/// A node retries about one throttled read of its takeovers in each such interval, or more if many wait.
+const TAKEOVER_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -42,6 +45,30 @@ impl Bucket {
     /// Returns whether the store's read limit is delaying takeovers, so that background reads wait.
     pub fn is_deferring_reads(&self) -> bool {
         self.0.scheduler.lock().get_budget(RequestKind::Get).deferred_priority.is_some()
+    }
+
+    /// Awaits the `backoff` of a throttled read. That of a takeover at the read limit ends sooner if few
+    /// others wait for a retry here.
+    ///
+    /// A node gets the share of the store's limit that it has of all attempts. A seal is a chain of a few reads
+    /// at a time, so with the usual backoff it would hardly advance beside another node's many reads.
+    pub(crate) async fn shorten_takeover_backoff(
+        &self,
+        priority: Priority,
+        backoff: impl Future<Output = ()>,
+    ) {
+        let waiters = {
+            let now = self.0.runtime.now();
+            let mut scheduler = self.0.scheduler.lock();
+            let budget = scheduler.get_budget(RequestKind::Get);
+            let is_shortened = priority <= Priority::Blob
+                && budget.takeover_end_time.is_some()
+                && now < budget.request_shortage_end_time;
+            is_shortened.then(|| budget.backoff_waiters.clone())
+        };
+        let Some(waiters) = waiters else { return backoff.await };
+        let waiter_count = Arc::strong_count(&waiters) as u32 - 1;
+        let _ = timeout(TAKEOVER_RETRY_INTERVAL * waiter_count, backoff).await;
     }
 
     /// Returns whether the cluster has exceeded the store's read limit in the last 10 s.
