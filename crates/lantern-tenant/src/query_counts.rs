@@ -1,10 +1,14 @@
 //! Counts a tenant's answered queries across its owners.
 //!
 //! Queries write nothing, so their count reaches the bucket only with a manifest. An owner that has lost
-//! the tenant reports the count of its epoch to the present one. The manifest has the share of each recent
-//! epoch in the total, so a report adds only what is missing, however often it arrives.
+//! the tenant reports the count of its epoch to the present one, and repeats the reports that it has got.
+//! The manifest has the share of each recent epoch in the total, so a report adds only what is missing,
+//! however often it arrives.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lantern_api::Epoch;
 use serde::{Deserialize, Serialize};
@@ -32,6 +36,8 @@ pub(crate) struct QueryCounts {
     total: u64,
     /// `None` if the last manifest had a total without shares, as one of release 0.4 has.
     epochs: Option<EpochCounts>,
+    /// The epochs whose shares this owner has raised. The manifest may lack those increases.
+    raised_epochs: BTreeSet<Epoch>,
     /// When the total first exceeded that of the last manifest.
     pub unsaved_time: Option<Duration>,
 }
@@ -39,15 +45,25 @@ pub(crate) struct QueryCounts {
 impl QueryCounts {
     pub fn new(total: u64, epochs: Option<EpochCounts>) -> Self {
         let epochs = epochs.or((total == 0).then(EpochCounts::default));
-        Self { total, epochs, unsaved_time: None }
+        Self { total, epochs, ..Self::default() }
     }
 
     pub fn get_total(&self) -> u64 {
         self.total
     }
 
-    pub fn get_epoch_count(&self, epoch: Epoch) -> u64 {
+    fn get_epoch_count(&self, epoch: Epoch) -> u64 {
         self.epochs.as_ref().and_then(|epochs| epochs.counts.get(&epoch)).copied().unwrap_or(0)
+    }
+
+    /// Returns what the next owner of `incarnation` may lack.
+    pub fn create_reports(&self, incarnation: Epoch) -> Vec<QueryCountReport> {
+        let create_report = |&epoch: &Epoch| QueryCountReport {
+            incarnation,
+            epoch,
+            query_count: self.get_epoch_count(epoch),
+        };
+        self.raised_epochs.iter().map(create_report).collect()
     }
 
     /// Counts one query of the present `epoch`.
@@ -64,10 +80,12 @@ impl QueryCounts {
             return;
         }
         epochs.counts.insert(epoch, query_count);
+        self.raised_epochs.insert(epoch);
         if epochs.counts.len() > MAX_EPOCH_COUNT
             && let Some((oldest_epoch, _)) = epochs.counts.pop_first()
         {
             epochs.first_epoch = oldest_epoch.next();
+            self.raised_epochs.remove(&oldest_epoch);
         }
         self.total += missing_count;
         self.unsaved_time.get_or_insert(now);

@@ -170,7 +170,7 @@ impl Ownership {
     pub fn abandon_tenant(&self, open: &OpenTenant, reason: &str) {
         tracing::info!(tenant = %open.name, reason, "stopped serving a tenant");
         open.tenant.stop();
-        if let Some(report) = open.tenant.create_query_count_report() {
+        for report in open.tenant.create_query_count_reports() {
             let pending = PendingReport { tenant: open.name.clone(), report, attempt_count: 0 };
             self.query_count_reports.lock().push(pending);
         }

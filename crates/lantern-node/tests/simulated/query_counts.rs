@@ -50,6 +50,24 @@ async fn paused_owner_passes_on_its_queries_exactly_once() {
     }
 }
 
+/// No owner writes a checkpoint, so each has the reports of its predecessors only in memory.
+#[lantern_virtual_time::test]
+async fn paused_owner_passes_on_the_queries_that_earlier_owners_have_reported() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    for round in 1..=3 {
+        let owner = cluster.find_owner("lab").unwrap();
+        let other = (owner + 1) % 3;
+        send_queries(&cluster, owner, 7).await;
+        cluster.get_node(owner).process.pause();
+        sleep_seconds(6).await;
+        send_queries(&cluster, other, 3).await;
+        cluster.get_node(owner).process.resume();
+        sleep_seconds(30).await;
+        assert_eq!(read_query_count(&cluster, other).await, 10 * round);
+    }
+}
+
 #[lantern_virtual_time::test]
 async fn crash_loses_at_most_the_queries_of_six_minutes() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;

@@ -99,11 +99,10 @@ impl Tenant {
         self.engine.maintenance.schedule_query_count_write();
     }
 
-    /// Returns the queries of this epoch for a later owner, unless it has answered none.
-    pub fn create_query_count_report(&self) -> Option<QueryCountReport> {
-        let (incarnation, epoch) = (self.engine.log.get_incarnation(), self.engine.log.get_epoch());
-        let query_count = self.engine.head.lock_state().get_query_counts().get_epoch_count(epoch);
-        (query_count > 0).then_some(QueryCountReport { incarnation, epoch, query_count })
+    /// Returns the queries that this owner has answered, or has got from earlier ones, for a later owner.
+    pub fn create_query_count_reports(&self) -> Vec<QueryCountReport> {
+        let incarnation = self.engine.log.get_incarnation();
+        self.engine.head.lock_state().get_query_counts().create_reports(incarnation)
     }
 
     /// Adds the queries of an earlier owner to the tenant's usage. Returns false if `report` is for another owner.
