@@ -88,6 +88,18 @@ A trace showed why this known issue took up to 27 s. A held write completes afte
 The faster test would end before a witness's evidence of timely writes has expired. At write version 5, the start of an outage of the whole store could then fail a node, so I kept the rate. It is worth doubling once that version is gone.
 With either, four sets of the 37 faults of all nodes caused no takeover.
 
+## On real processes
+
+Six nodes with one core each took 5,000 commits and 500 queries a second. Two of them were stopped for 60% of 40 s, in pauses of up to 4 s. Each case ran once, with this release's checkpoints but before its changes of placement.
+Builds shared the machine, and queries failed before the trigger in both runs: 1 to 2% in the first, and about 60% in the second. So only the verdicts are conclusive.
+
+| Trigger | Verdicts on live nodes | Failed commits | Failed queries | Normal again after |
+|---|---|---|---|---|
+| The pauses, and a crash | 0. An earlier run of 0.4.1 had 2 | 0 | 5,830 | Commits at once, queries after 35 s |
+| The pauses alone | 0 | 4 | 23,554 | Commits after 5 s, queries not within 50 s |
+
+No bulk load was run. Its five verdicts at full size were never traced, so it is only likely that the rules for stalled shards cover them.
+
 ## What remains
 
 In about a third of the seeds of `contended`, a commit still takes over 10 s, and up to 20 s. I traced six seeds. The crash is detected within 0.07 s in each, and the time goes to its takeovers: 9.4 to 16.4 s in the four slow ones.
