@@ -42,7 +42,7 @@ The same held when 0.4.1 compacted runs that this release had written at version
 
 ## Earlier wrong answers
 
-Of 82 reproductions of wrong answers that earlier releases fixed, 79 pass. The others gave no verdict. One needs a build that I did not have. In two, the Python client refuses the call with a `ValueError`:
+Of 83 reproductions of wrong answers that earlier releases fixed, 80 pass. The others gave no verdict. One needs a build that I did not have. In two, the Python client refuses the call with a `ValueError`:
 `unpin_snapshot` by a position with several pins, as in 0.4.1, and a LlamaIndex retriever whose ids an image node has had.
 
 ## Changed tests
