@@ -52,6 +52,7 @@ on a machine whose load average was 40 to 130 on 32 cores. The fault lasted 120 
 | **0.4.1** | **5,000, 150, 100; 1,200 MiB** | **1,241** | 30.1 | 11.0% | 1 | 102; 34 | See below |
 | **New** | **The same** | **0** | **5.6** | **0.42%** | **0** | **23; 1** | **0 s** |
 | 0.4.1 | 5,000, 150, 100; 650 MiB | 34,775 | 30.1 | 36% | 1 | 28; 20 | Never |
+| New | The same | 13,071 | 30.1 | 19% | 0 | 34; 10 | Commits: 0 s. Queries: never |
 | 0.4.1, **no fault** | The same | 0 | 10.2 | 7.3% | | | |
 | 0.4.1 | 3,000, 150, 120; 650 MiB | 0 | 11.3 | 5.4% | 1 | 72; 46 | 15 s |
 | 0.4.1, for 60 s | 4,000, 400, 400; 750 MiB and 1,280 MiB of memory | 0 | 11.9 | 15% | 1 | 34; 33 | 20 s |
@@ -63,4 +64,28 @@ Its last request failed during the fault, but slow queries recurred 40 s after i
 I first took it for the model. The run without a fault then showed that churn overflows those caches, so its queries fail anyway, and the bucket is at its read limit before the fault can put it there.
 With caches that hold the data, 0.4.1 fails commits only during the fault. So the lasting overload needs full caches as well as the trigger. The last row's queries were already queueing before the fault.
 
-**Not measured:** the new release with 650 MiB, a run of the committed model without a fault, repetitions, other seeds, and the agents on separate machines. Their test runs on one machine, and starts no new node.
+**Not measured:** a run of the committed model without a fault, repetitions, other seeds, and the agents on separate machines. Their test runs on one machine, and starts no new node.
+
+## The new release with full caches
+
+This is the fourth row. Its generator lagged by 33 ms at p99, so its latencies are void. The analysis uses its logs and its metrics, which are sums over the nodes.
+
+**What the run shows**
+
+- **Commits failed only during the fault.** All 13,071 were the largest tenant's, and were scheduled between about 35 and 110 s. From 130 s on, the gate `memory` refused two requests, and `checkpoints` none.
+- **That tenant stayed on a starved successor.** The takeover ended 4 s after the crash. The successor's process then used 29 to 47% of its core while logged queries waited 6 to 9 s for it, and 60 to 69% after the fault.
+  One move back to the restarted node was abandoned after about 12 s, because the plan had changed.
+- **Its apply was slow at first.** For about 40 s, its logged queries waited 9 to 15 s for a snapshot. The gate `checkpoints` made 24,000 refusals then, and 1,500 later.
+- **The gate `memory` refused throughout the fault,** 134,262 times, although the requests of all nodes together mostly held only 40 to 250 MB, and one ledger has 644 MB. That count includes queries, and the refusals that other nodes repeated.
+- **Only queries were not normal at the end.** Nearly all failures were the largest tenant's, by the gate `bucket_reads`, with the bucket at its read limit. These caches fail queries without a fault too.
+- **Merges did not catch up.** Six failed because their reads were throttled until the timeout, five of them on a row file, and two of them the largest tenant's. The highest run count rose to 24, and was still rising.
+
+**The probable cause, which is a guess.** No metric has one node's ledger by use. By the code, full memtables take 344 MB of it, the [share of checkpoints](checkpoints-under-overload.md) 129 MB, and each merge 100 MB or more.
+That leaves requests the last eighth, 80 MB, or as little as 10 MB while a build exceeds the ledger, and a tenant gets half of that. A commit holds about 25 kB until it is acknowledged. So 900 commits a second fill their share in under 2 s,
+which one pause or one stalled shard exceeds. Refusals of commits have then moved from `checkpoints` to `memory`, and the new share has made that more likely. The run does not show whether the successor had the CPU time for all of them.
+
+| Would address | Change, not built |
+|---|---|
+| The refusals | A floor of the ledger for small commits, like that of checkpoints, and a `Retry-After` by the backlog at that gate |
+| Merges that hold memory while they wait | A merge counts as cached if its indexes are, but it also reads rows. It should check the row files that it copies |
+| The guess | A metric of the ledger by use |
