@@ -253,3 +253,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [An independent check of the faster searches](check-of-the-speed-work.md)
 - [The final check of 0.4.1](final-check-of-0.4.1.md)
 - [A check of write version 6, import, the stores and the listener](check-of-version-6-and-import.md)
+- [A check of the code layout, the fused rerank and the order of long strings](check-of-the-code-layout.md)
