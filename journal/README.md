@@ -254,3 +254,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The final check of 0.4.1](final-check-of-0.4.1.md)
 - [A check of write version 6, import, the stores and the listener](check-of-version-6-and-import.md)
 - [A check of the code layout, the fused rerank and the order of long strings](check-of-the-code-layout.md)
+- [An independent check of failure handling and caches](check-of-failure-handling-and-caches.md)

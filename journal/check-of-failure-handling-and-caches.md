@@ -11,7 +11,7 @@ All runs shared four cores of a saturated machine, often two or three clusters a
 | Trigger | Effect | Outcome |
 |---|---|---|
 | Two successive owners are paused or cut off within 6 minutes | `query_count` lost the first owner's queries: 98 of 146 remained, without a crash | [Fixed](bugs/query-count-lost-by-a-pause.md), with a test that failed first |
-| A replaced node returns, and is drained 1 s later | It exits before it has reported its queries: 49 more were lost | Open. The loss is that of a crash |
+| A replaced node returns, and is drained 1 s later | It exits before it has reported its queries: 49 more were lost | [Fixed](bugs/query-count-lost-by-a-pause.md) after this check, and tested only in virtual time |
 | A drain in the audit of large tenants, on cores that other clusters also used | 4 of 2,205 checks of `sigterm` failed; the printed ones are refusals by the gate `cpu`. That run also failed `audit-stall`, since its own client stood still for up to 2.6 s | Not fixed. The probable cause is the shared cores: without the tester's other clusters, two drains of the same workload passed 9,284 checks. That is a different run, and does not undo this one |
 
 ## Promises

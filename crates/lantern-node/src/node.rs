@@ -231,7 +231,7 @@ impl Node {
     /// requests during and after the drain, so keep serving until this returns.
     #[lantern_runtime::boxed_future]
     pub async fn drain(&self) {
-        self.0.placement.drain().await;
+        futures::join!(self.0.placement.drain(), self.send_last_reports());
     }
 
     /// Runs `handler`, whose work grows with the number of tenants, off the I/O threads.

@@ -24,26 +24,44 @@ pub(crate) struct PendingReport {
 
 impl Node {
     pub(crate) async fn run_query_count_reports(self) {
-        let pending_reports = &self.0.ownership.query_count_reports;
         loop {
             sleep(REPORT_INTERVAL).await;
-            if self.0.context.has_failed() {
-                continue;
+            if !self.0.context.has_failed() {
+                self.send_pending_reports().await;
             }
-            let reports = std::mem::take(&mut *pending_reports.lock());
-            let attempts = stream::iter(reports).for_each_concurrent(
-                REPORT_CONCURRENCY,
-                async |mut pending| {
-                    let attempt = Box::pin(self.send_report(&pending.tenant, pending.report));
-                    let is_done = timeout(REPORT_INTERVAL, attempt).await.unwrap_or(false);
-                    pending.attempt_count += 1;
-                    if !is_done && pending.attempt_count < MAX_ATTEMPT_COUNT {
-                        pending_reports.lock().push(pending);
-                    }
-                },
-            );
-            attempts.await;
         }
+    }
+
+    /// Sends the reports of a node that is about to exit. The first attempt may only open a tenant.
+    pub(crate) async fn send_last_reports(&self) {
+        let attempts = async {
+            self.send_pending_reports().await;
+            self.send_pending_reports().await;
+        };
+        let _ = timeout(REPORT_INTERVAL, attempts).await;
+    }
+
+    /// A report stays pending during its attempt, so a concurrent call sends it too. That adds it only once.
+    async fn send_pending_reports(&self) {
+        let pending_reports = &self.0.ownership.query_count_reports;
+        let reports = Vec::from_iter(
+            pending_reports.lock().iter().map(|pending| (pending.tenant.clone(), pending.report)),
+        );
+        let attempts = stream::iter(reports).for_each_concurrent(
+            REPORT_CONCURRENCY,
+            async |(tenant, report)| {
+                let attempt = Box::pin(self.send_report(&tenant, report));
+                let is_done = timeout(REPORT_INTERVAL, attempt).await.unwrap_or(false);
+                pending_reports.lock().retain_mut(|pending| {
+                    if pending.report != report || pending.tenant != tenant {
+                        return true;
+                    }
+                    pending.attempt_count += 1;
+                    !is_done && pending.attempt_count < MAX_ATTEMPT_COUNT
+                });
+            },
+        );
+        attempts.await;
     }
 
     /// Returns whether `report` needs no further attempt. It takes no tenant from its owner.

@@ -69,6 +69,25 @@ async fn paused_owner_passes_on_the_queries_that_earlier_owners_have_reported() 
 }
 
 #[lantern_virtual_time::test]
+async fn owner_that_drains_right_after_its_pause_passes_on_its_queries() {
+    // During the longer pause, the successor releases the tenant.
+    for pause_seconds in [8, 200] {
+        let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+        let owner = cluster.create_tenant(0, "lab").await;
+        let other = (owner + 1) % 3;
+        send_queries(&cluster, owner, 7).await;
+        cluster.get_node(owner).process.pause();
+        sleep_seconds(6).await;
+        send_queries(&cluster, other, 3).await;
+        sleep_seconds(pause_seconds - 6).await;
+        cluster.get_node(owner).process.resume();
+        sleep_seconds(1).await;
+        cluster.drain_and_stop_node(owner).await;
+        assert_eq!(read_query_count(&cluster, other).await, 10, "{pause_seconds} s");
+    }
+}
+
+#[lantern_virtual_time::test]
 async fn crash_loses_at_most_the_queries_of_six_minutes() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
