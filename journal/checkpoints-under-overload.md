@@ -62,7 +62,21 @@ In `merges_of_new_runs_pass_those_of_uncached_runs`, a new tenant reaches 20 run
 | | All but the weight, with the floors below | 20,616 | Not within 50 s | 1.19; 0.84 |
 
 The two runs of `cold-all` ran side by side and starved their generators and buckets, so they measure a slow store. They led to the weight, to the check for congestion, and to the division of builds.
-**No run of real processes has those three,** and none measures one rule alone. Resident memory stayed at its peak after the ledger had emptied, which I did not trace.
+No run of real processes measures one rule alone. Resident memory stayed at its peak after the ledger had emptied, which I did not trace.
+
+The scenarios ran once more on `357bd6e2`, which has all changes to verdicts, checkpoints, placement and caches but the last two rules. Both releases ran at the same time, each on ten cores of a quieter machine.
+
+| Scenario; commits a second | Release | Failed commits; those that the nodes had the capacity for | Commits normal after | Failed queries | Queries normal after |
+|---|---|---|---|---|---|
+| `cold-third`; 6,000 | 0.4.1 | 219,036; 160,414 | Never | 46,710 | Never |
+| | 0.5.0 | 24,303; **1,823** | 30 s | 46,193 | Never |
+| `cold-all`; 6,000 | 0.4.1 | 0; 0 | 45 s | 27,927 | Never |
+| | 0.5.0 | 1; **1** | 35 s | 23,540 | Never |
+| `starve-and-crash`; 5,000 | 0.4.1 | 0; 0 | 5 s | 3,388 | 15 s |
+| | 0.5.0 | 0; 0 | 0 s | 2,557 | 5 s |
+| `starve`; 5,000 | 0.5.0 | 0; 0 | 0 s | 796 | 0 s |
+
+No run had a false verdict, and "never" is within the 50 s that were observed. So the 20,616 failures of `cold-all` did not recur, but both cold scenarios still fail. Their bucket allows 120 reads a second.
 
 ## The largest tenant
 
