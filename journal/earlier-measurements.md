@@ -939,3 +939,23 @@ The builds ran alternately, and a cell has the three runs in order. The first ru
 | Most runs in one tenant | 18; 16; 16 | 9; 8; 8 |
 
 No request failed and no reply had a violation; the runs had no final read. The median of commits a CPU-second is 1.52 times that of the two valid runs of 0.3.0.
+
+## The eight-node model on 0.4.1
+
+Release builds of 0.4.0 and of `19396b08` ran alternately, with the command in the [benchmarks](../docs/benchmarks.md#the-eight-node-model).
+
+| | 0.4.0 | 0.4.1 |
+|---|---|---|
+| Commits a CPU-second | 1,691; 1,926; 1,951 | 1,698; 1,801; 1,804 |
+| Commit p50, ms | 62; 61; 61 | 61; 61; 61 |
+| Commit p99, ms | 105; 104; 105 | 105; 104; 108 |
+| Query p50, ms | 3.9; 3.4; 3.4 | 4.0; 3.8; 3.8 |
+| Query p99, ms | 208; 24; 27 | 22; 22; 92 |
+| Query p99.9, ms | 1,215; 76; 161 | 76; 68; 259 |
+| Query p50 of the largest tenant, ms | 8.2; 7.4; 6.7 | 7.8; 7.9; 7.8 |
+| Refused attempts, which succeeded on a retry | 107; 0; 0 | 0; 0; 0 |
+| $ a million commits | 0.186; 0.185; 0.185 | 0.185; 0.185; 0.186 |
+| Uploaded / committed bytes, with hedges | 7.9; 7.7; 7.6 | 7.7; 7.5; 7.5 |
+| Most runs in one tenant | 10; 10; 8 | 9; 9; 8 |
+
+No request failed and no reply had a violation; the runs had no final read. The median of commits a CPU-second is 0.94 times that of 0.4.0, and lies within the range of its runs.
